@@ -42,3 +42,9 @@
 - [A returning voter deleted the last copy of history, and nothing reported set-aside records](history-dropped-by-returning-voter.md)
 - [A retired node's certificate kept control of the cluster](certificate-of-retired-node.md)
 - [Connections outlived their authority, and three removals remain incomplete](connections-of-removed-authority.md)
+- [The age marks of a compacted partition grew without a limit](age-marks-of-compacted-partitions.md)
+- [A member never caught up beside the cleaner](cleaner-and-catch-up.md)
+- [Superseded and replaced records kept disks full](cleaner-on-full-disks.md)
+- [After a recovery, the cleaner caused a false log truncation](false-truncation-in-cleaned-log.md)
+- [`backup --follow` reported complete backups of a damaged target](follow-with-damaged-target.md)
+- [After DeleteRecords, a lookup by timestamp timed out on every retry](timestamp-lookup-after-deletion.md)

@@ -165,7 +165,8 @@ public final class Node {
             segmentReads,
             router,
             catalog.getAdminClient(),
-            context.getMessenger()::getFormatVersion);
+            context.getMessenger()::getFormatVersion,
+            context.getDiskMonitor());
     logService =
         new NodeLogService(
             context.getSettings(),

@@ -1,5 +1,6 @@
 package io.flotilla.partition;
 
+import io.flotilla.storage.segment.SegmentInfo;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -51,6 +52,29 @@ public record AppendAges(List<Mark> marks, boolean counting) {
       advanced.add(new Mark(partition.getEndOffset(), -overlapMillis));
     }
     return new AppendAges(List.copyOf(advanced), true);
+  }
+
+  /**
+   * Keeps only the first and the last mark within each output of the cleaner among {@code
+   * segments}. Compaction does not raise the start offset, so nothing else would drop a mark.
+   */
+  public AppendAges mergeMarks(List<SegmentInfo> segments) {
+    List<Mark> merged = new ArrayList<>();
+    int segmentIndex = 0;
+    for (Mark mark : marks) {
+      while (segmentIndex < segments.size()
+          && segments.get(segmentIndex).replacedEndOffset() < mark.endOffset) {
+        segmentIndex++;
+      }
+      if (segmentIndex < segments.size()
+          && merged.size() >= 2
+          && merged.get(merged.size() - 2).endOffset
+              > segments.get(segmentIndex).id().baseOffset()) {
+        merged.removeLast();
+      }
+      merged.add(mark);
+    }
+    return merged.size() == marks.size() ? this : new AppendAges(List.copyOf(merged), counting);
   }
 
   /** For a move: the destination's next step also covers time that the source has counted. */

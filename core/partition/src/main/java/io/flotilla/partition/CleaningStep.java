@@ -3,6 +3,7 @@ package io.flotilla.partition;
 import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 import io.flotilla.storage.segment.SegmentId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,23 +23,30 @@ public sealed interface CleaningStep {
 
   /**
    * Closes the output. It replaces the closed segments from its base offset to {@code endOffset}.
-   * {@code bounds} is null below format version 5.
+   * {@code bounds} is null below format version 5. For {@code mergesAgeMarks}, see {@link
+   * AppendAges#mergeMarks}.
    */
   @Tag(5803)
   @Since(4)
-  record Replace(long endOffset, @Since(5) @Nullable PassBounds bounds) implements CleaningStep {}
+  record Replace(
+      long endOffset, @Since(5) @Nullable PassBounds bounds, @Since(5) boolean mergesAgeMarks)
+      implements CleaningStep {}
 
   /**
    * What the replacements of one or more passes can have changed, whether or not those finished.
    *
    * @param inputEndOffset the end of their inputs, which include all mapped keys
    * @param expiredTombstoneOffset they remove the tombstones below it
+   * @param resumeGapOffsets the starts of the gaps of recoveries and restores, which an output can
+   *     span
    */
-  record PassBounds(long inputEndOffset, long expiredTombstoneOffset) {
-    PassBounds mergeBounds(PassBounds other) {
+  record PassBounds(long inputEndOffset, long expiredTombstoneOffset, List<Long> resumeGapOffsets) {
+    /** The gaps of {@code later} include the earlier ones. */
+    PassBounds mergeBounds(PassBounds later) {
       return new PassBounds(
-          Math.max(inputEndOffset, other.inputEndOffset),
-          Math.max(expiredTombstoneOffset, other.expiredTombstoneOffset));
+          Math.max(inputEndOffset, later.inputEndOffset),
+          Math.max(expiredTombstoneOffset, later.expiredTombstoneOffset),
+          later.resumeGapOffsets);
     }
   }
 

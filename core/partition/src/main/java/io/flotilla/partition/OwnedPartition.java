@@ -6,6 +6,7 @@ import io.flotilla.common.log.CleanedOffsets;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.RecordBatches;
+import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.schema.Since;
 import io.flotilla.storage.segment.ActiveSegment;
 import io.flotilla.storage.segment.SegmentId;
@@ -240,7 +241,7 @@ public final class OwnedPartition {
     long closedEndOffset =
         streamClosedSegments().mapToLong(SegmentInfo::endOffset).reduce(0, Math::max);
     return new CleaningStep.PassBounds(
-        replacedEndOffset == 0 ? 0 : closedEndOffset, replacedEndOffset);
+        replacedEndOffset == 0 ? 0 : closedEndOffset, replacedEndOffset, List.of());
   }
 
   public boolean isCleanedBy(long passId) {
@@ -274,6 +275,7 @@ public final class OwnedPartition {
           cleanedBounds =
               replace.bounds() == null ? null : getCleanedBounds().mergeBounds(replace.bounds());
           setClosedSegments(dropExpired(segments));
+          ages = ages != null && replace.mergesAgeMarks() ? ages.mergeMarks(closedSegments) : ages;
         }
         return segments != null;
       }
@@ -316,6 +318,18 @@ public final class OwnedPartition {
   /** Returns the offsets between the start and the end whose records a recovery has given up. */
   public List<OffsetRange> listGaps() {
     return new OffsetRange(startOffset, endOffset).subtractRanges(listSegmentRanges());
+  }
+
+  /** Returns the starts of the gaps that end at a resume offset, also within cleaned segments. */
+  public List<Long> listResumeGapOffsets() {
+    return Stream.concat(
+            getCleanedBounds().resumeGapOffsets().stream().filter(offset -> offset >= startOffset),
+            listGaps().stream()
+                .filter(ResumeOffsets::endsAtResumeOffset)
+                .map(OffsetRange::startOffset))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** Returns the number of records from {@code offset} on. Gaps do not count. */

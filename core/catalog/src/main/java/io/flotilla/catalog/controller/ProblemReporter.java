@@ -90,6 +90,7 @@ final class ProblemReporter {
         .listNodes()
         .forEach(node -> addFlapping(problems, node.getNodeId()));
     addConsumerGroupLimits(problems);
+    CleanerProblems.addProblems(context, problems);
     context
         .getNodeGroupTable()
         .listNodes()

@@ -20,7 +20,11 @@ public enum CleanerStall {
 
   @Tag(5813)
   @Since(5)
-  FULL_DISK;
+  FULL_DISK,
+
+  @Tag(5814)
+  @Since(5)
+  MEMBER_BEHIND;
 
   public static final int MIN_FORMAT_VERSION = 5;
 }

@@ -1,5 +1,6 @@
 package io.flotilla.common.log;
 
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
@@ -24,6 +25,7 @@ public final class EpochEndSearch {
 
   private final BatchSource source;
   private final int leaderEpoch;
+  private final List<Long> resumeGapOffsets;
   private final Consumer<OptionalLong> callback;
 
   /** No record below this offset has a higher epoch. */
@@ -45,9 +47,11 @@ public final class EpochEndSearch {
       long startOffset,
       long endOffset,
       int leaderEpoch,
+      List<Long> resumeGapOffsets,
       Consumer<OptionalLong> callback) {
     this.source = source;
     this.leaderEpoch = leaderEpoch;
+    this.resumeGapOffsets = resumeGapOffsets;
     this.callback = callback;
     lowOffset = startOffset;
     highOffset = endOffset;
@@ -56,15 +60,18 @@ public final class EpochEndSearch {
 
   /**
    * Passes {@code callback} the offset of the first record with an epoch above {@code leaderEpoch},
-   * {@code endOffset} if there is none, or no value if a read fails.
+   * {@code endOffset} if there is none, or no value if a read fails. If one of the ascending {@code
+   * resumeGapOffsets} precedes that record, it is the result.
    */
   public static void findEndOffset(
       BatchSource source,
       long startOffset,
       long endOffset,
       int leaderEpoch,
+      List<Long> resumeGapOffsets,
       Consumer<OptionalLong> callback) {
-    new EpochEndSearch(source, startOffset, endOffset, leaderEpoch, callback).continueSearch();
+    new EpochEndSearch(source, startOffset, endOffset, leaderEpoch, resumeGapOffsets, callback)
+        .continueSearch();
   }
 
   private void continueSearch() {
@@ -72,12 +79,20 @@ public final class EpochEndSearch {
       // A consumer whose position a recovery has skipped learns that it has read lost records.
       boolean truncated =
           ResumeOffsets.endsAtResumeOffset(new OffsetRange(lowOffset, epochEndOffset));
-      callback.accept(OptionalLong.of(truncated ? lowOffset : epochEndOffset));
+      callback.accept(OptionalLong.of(truncated ? findGapOffset() : epochEndOffset));
       return;
     }
     long distance = Math.min(stride, Math.ceilDiv(highOffset - lowOffset, 2));
     stride = distance * STRIDE_FACTOR;
     readBatch(highOffset - distance);
+  }
+
+  /** The cleaner can have removed the last records before the gap. */
+  private long findGapOffset() {
+    return resumeGapOffsets.stream()
+        .filter(offset -> offset >= lowOffset && offset < epochEndOffset)
+        .findFirst()
+        .orElse(lowOffset);
   }
 
   private void readBatch(long offset) {

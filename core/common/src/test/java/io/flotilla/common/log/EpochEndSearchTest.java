@@ -67,7 +67,8 @@ class EpochEndSearchTest {
   private static OptionalLong findEndOffset(
       EpochEndSearch.BatchSource source, long startOffset, long endOffset, int leaderEpoch) {
     List<OptionalLong> results = new ArrayList<>();
-    EpochEndSearch.findEndOffset(source, startOffset, endOffset, leaderEpoch, results::add);
+    EpochEndSearch.findEndOffset(
+        source, startOffset, endOffset, leaderEpoch, List.of(), results::add);
     assertThat(results).hasSize(1);
     return results.getFirst();
   }

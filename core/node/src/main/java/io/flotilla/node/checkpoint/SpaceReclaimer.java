@@ -18,9 +18,11 @@ import io.flotilla.raft.EntryId;
 import io.flotilla.schema.Since;
 import io.flotilla.storage.segment.SegmentId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -165,10 +167,29 @@ public final class SpaceReclaimer {
         && !isCatchingUp.test(replica.getGroupId())
         && !replica.stopIfContradicted(segments.getHistory())
         && segments.appliedEntry.index() >= replica.getStatus().lastIndex()) {
-      checkpointer
-          .getReferences(replica)
-          .dropObsoleteSegments(new HashSet<>(segments.segmentIds), segments.appliedEntry);
+      Set<SegmentId> keptIds = new HashSet<>(segments.segmentIds);
+      if (replica.isVoter() && !diskMonitor.isReserveExhausted()) {
+        keptIds.addAll(listReplacedIds(replica, segments.segmentIds));
+      }
+      checkpointer.getReferences(replica).dropObsoleteSegments(keptIds, segments.appliedEntry);
       checkpointer.requestSweep();
     }
+  }
+
+  /**
+   * Returns the local segments that an output of the cleaner can cover. Unlike expired ones, they
+   * have live records, so a voter keeps them while its reserve has room for their successors.
+   */
+  private static List<SegmentId> listReplacedIds(Replica replica, List<SegmentId> groupIds) {
+    Map<Integer, Long> firstOutputOffsets = new HashMap<>();
+    groupIds.stream()
+        .filter(SegmentId::isSparse)
+        .forEach(id -> firstOutputOffsets.merge(id.partitionId(), id.baseOffset(), Math::min));
+    return SegmentReferences.listSegmentIds(replica).stream()
+        .filter(
+            id ->
+                id.baseOffset()
+                    >= firstOutputOffsets.getOrDefault(id.partitionId(), Long.MAX_VALUE))
+        .toList();
   }
 }

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.flotilla.cluster.protocol.CleanerStall;
 import io.flotilla.common.log.CleanedOffsets;
 import io.flotilla.common.log.RecordBatches;
+import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicSetting;
 import io.flotilla.common.runtime.IoExecutor;
@@ -25,6 +26,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,6 +65,7 @@ final class CleaningDriver {
   private final OwnedPartition partition;
   private final CleaningPlan plan;
   private final RecordFilter filter;
+  private final MemberPacer pacer;
   private final Callback callback;
   private final long passId;
   private final long term;
@@ -71,6 +74,9 @@ final class CleaningDriver {
 
   private List<SegmentInfo> inputs = List.of();
   private int inputIndex;
+
+  /** The end of the last segment with a mapped key or below the clean end. */
+  private long inputEndOffset;
 
   /** Null between two outputs, and while an input is only searched for a record to remove. */
   private @Nullable SegmentId outputId;
@@ -105,6 +111,7 @@ final class CleaningDriver {
     this.callback = callback;
     long maxMapBytes = Math.min(tuning.store().bufferBytes() / 2, 2L * tuning.segmentBytes());
     filter = new RecordFilter(plan, cleaner.compressor(), maxMapBytes);
+    pacer = new MemberPacer(scheduler, group.getReplica());
     passId = random.nextLong();
     term = group.getReplica().getTerm();
     maxOutputBytes =
@@ -122,7 +129,12 @@ final class CleaningDriver {
     if (Math.max(offset, partition.getStartOffset()) >= cleanEndOffset) {
       inputs =
           plan.inputs().stream().filter(input -> input.id().baseOffset() < cleanEndOffset).toList();
-      beginInput();
+      inputEndOffset = inputs.isEmpty() ? 0 : inputs.getLast().endOffset();
+      if (plan.lowSpace()) {
+        measureInput(new LowSpaceSelection(tuning.reservedDiskBytes()), 0, 0);
+      } else {
+        beginInput();
+      }
       return;
     }
     readBatches(
@@ -137,6 +149,31 @@ final class CleaningDriver {
                 nextOffset -> pause(0, () -> mapKeys(nextOffset))));
   }
 
+  /** {@code keptBytes} is the size of the current input's output below {@code offset}. */
+  private void measureInput(LowSpaceSelection selection, long offset, long keptBytes) {
+    if (inputIndex == inputs.size()) {
+      inputs = selection.listInputs();
+      inputIndex = 0;
+      beginInput();
+      return;
+    }
+    SegmentInfo input = inputs.get(inputIndex);
+    if (Math.max(offset, partition.getStartOffset()) >= input.endOffset()
+        || !selection.hasRoomFor(keptBytes)) {
+      selection.addInput(input, keptBytes);
+      inputIndex++;
+      pause(0, () -> measureInput(selection, 0, 0));
+    } else {
+      filterBatches(
+          Math.max(offset, input.id().baseOffset()),
+          () -> measureInput(selection, offset, keptBytes),
+          (result, nextOffset) ->
+              pause(
+                  0,
+                  () -> measureInput(selection, nextOffset, keptBytes + result.batches().length)));
+    }
+  }
+
   /** A large segment is rewritten only if it has a record to remove. Small ones are merged. */
   private void beginInput() {
     if (inputIndex == inputs.size()) {
@@ -144,7 +181,7 @@ final class CleaningDriver {
       return;
     }
     SegmentInfo input = inputs.get(inputIndex);
-    if (outputId == null && input.sizeBytes() < maxOutputBytes / 2) {
+    if (outputId == null && (plan.lowSpace() || input.sizeBytes() < maxOutputBytes / 2)) {
       beginOutput(input);
     }
     filterInput(input.id().baseOffset());
@@ -169,15 +206,22 @@ final class CleaningDriver {
     } else if (Math.max(offset, startOffset) >= input.endOffset()) {
       pause(0, () -> endInput(input));
     } else {
-      long lastOffset = inputs.getLast().endOffset() - 1;
-      readBatches(
-          offset,
-          () -> filterInput(offset),
-          read ->
-              runTask(
-                  () -> filter.filterBatches(read.batches(), startOffset, lastOffset),
-                  result -> writeOutput(result, read.nextOffset())));
+      filterBatches(offset, () -> filterInput(offset), this::writeOutput);
     }
+  }
+
+  /** {@code consumer} gets the result of one read, and the offset after it. */
+  private void filterBatches(
+      long offset, Runnable retry, ObjLongConsumer<RecordFilter.Result> consumer) {
+    long startOffset = partition.getStartOffset();
+    long lastOffset = inputEndOffset - 1;
+    readBatches(
+        offset,
+        retry,
+        read ->
+            runTask(
+                () -> filter.filterBatches(read.batches(), startOffset, lastOffset),
+                result -> consumer.accept(result, read.nextOffset())));
   }
 
   private void writeOutput(RecordFilter.Result result, long nextOffset) {
@@ -218,7 +262,8 @@ final class CleaningDriver {
     inputIndex++;
     if (outputId == null
         || outputBytes == 0
-        || (inputIndex < inputs.size()
+        || (!plan.lowSpace()
+            && inputIndex < inputs.size()
             && outputBytes + inputs.get(inputIndex).sizeBytes() <= maxOutputBytes)) {
       beginInput();
       return;
@@ -238,12 +283,15 @@ final class CleaningDriver {
   }
 
   private CleaningStep createReplacement(SegmentInfo lastInput) {
+    long endOffset = lastInput.getOffsetRange().endOffset();
+    if (cleaner.formatVersion().getAsInt() < CleanedOffsets.MIN_FORMAT_VERSION) {
+      return new CleaningStep.Replace(endOffset, /* bounds= */ null, /* mergesAgeMarks= */ false);
+    }
     return new CleaningStep.Replace(
-        lastInput.getOffsetRange().endOffset(),
-        cleaner.formatVersion().getAsInt() < CleanedOffsets.MIN_FORMAT_VERSION
-            ? null
-            : new CleaningStep.PassBounds(
-                inputs.getLast().endOffset(), plan.expiredTombstoneOffset()));
+        endOffset,
+        new CleaningStep.PassBounds(
+            inputEndOffset, plan.expiredTombstoneOffset(), partition.listResumeGapOffsets()),
+        /* mergesAgeMarks= */ topic.getEffectiveRetention().maxAgeMillis() == Retention.UNLIMITED);
   }
 
   private boolean hasUnchangedSettings() {
@@ -258,6 +306,11 @@ final class CleaningDriver {
     if (outputId != null) {
       // The start offset has passed the last inputs, so nothing has replaced them.
       abortPass(/* stall= */ null);
+      return;
+    }
+    if (plan.lowSpace()) {
+      boolean stalled = inputs.isEmpty() && !group.getReplica().hasDiskSpace();
+      abortPass(stalled ? CleanerStall.FULL_DISK : null);
       return;
     }
     Long uncleanedOffset = filter.findUncleanedBatchOffset();
@@ -346,8 +399,14 @@ final class CleaningDriver {
   private void commitStep(CleaningStep step, Runnable nextStep) {
     if (!isLeadingOwner()) {
       abortPass(/* stall= */ null);
-    } else if (!group.getReplica().hasDiskSpace()) {
+    } else if (plan.lowSpace()
+        ? cleaner.diskMonitor().isReserveExhausted()
+        : !group.getReplica().hasDiskSpace()) {
       abortPass(CleanerStall.FULL_DISK);
+    } else if (pacer.isMemberCatchingUp()) {
+      abortPass(CleanerStall.MEMBER_BEHIND);
+    } else if (pacer.isLastStepUnreplicated()) {
+      scheduler.schedule(tuning.tickIntervalNanos(), () -> commitStep(step, nextStep));
     } else if (!group.getReplica().hasRoomForAppends()) {
       scheduler.schedule(OVERLOAD_PAUSE_NANOS, () -> commitStep(step, nextStep));
     } else {
@@ -355,6 +414,7 @@ final class CleaningDriver {
           step,
           applied -> {
             if (applied && isCurrent()) {
+              pacer.recordAppliedStep();
               nextStep.run();
             } else {
               abortPass(/* stall= */ null);

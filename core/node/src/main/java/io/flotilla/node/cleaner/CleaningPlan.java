@@ -16,12 +16,17 @@ import org.jspecify.annotations.Nullable;
  * @param inputs the closed segments that begin below the end of {@code dirtyOffsets}
  * @param dirtyOffsets the records that supersede earlier ones. The range can be empty
  * @param expiredTombstoneOffset the tombstones below it are removed
+ * @param lowSpace the pass replaces only a {@link LowSpaceSelection} of the inputs, and does not
+ *     finish
  */
 record CleaningPlan(
-    List<SegmentInfo> inputs, OffsetRange dirtyOffsets, long expiredTombstoneOffset) {
+    List<SegmentInfo> inputs,
+    OffsetRange dirtyOffsets,
+    long expiredTombstoneOffset,
+    boolean lowSpace) {
   /** Returns null unless a pass is due. */
   static @Nullable CleaningPlan findPlan(
-      Topic topic, ServingGroup group, OwnedPartition partition) {
+      Topic topic, ServingGroup group, OwnedPartition partition, boolean lowSpace) {
     CleaningProgress progress = partition.getCleaningProgress();
     long cleanEndOffset = Math.max(partition.getStartOffset(), progress.cleanEndOffset());
     long minLagMillis = topic.getMinCompactionLagMillis();
@@ -39,7 +44,8 @@ record CleaningPlan(
     }
     boolean dirty =
         dirtyBytes > 0
-            && (dirtyBytes
+            && (lowSpace
+                || dirtyBytes
                     >= Double.parseDouble(topic.getSetting(TopicSetting.MIN_CLEANABLE_DIRTY_RATIO))
                         * totalBytes
                 || group.getExpiredEndOffset(
@@ -55,6 +61,8 @@ record CleaningPlan(
         partition.getClosedSegments().stream()
             .filter(segment -> segment.id().baseOffset() < dirtyOffsets.endOffset())
             .toList();
-    return inputs.isEmpty() ? null : new CleaningPlan(inputs, dirtyOffsets, expiredTombstoneOffset);
+    return inputs.isEmpty()
+        ? null
+        : new CleaningPlan(inputs, dirtyOffsets, expiredTombstoneOffset, lowSpace);
   }
 }

@@ -11,6 +11,7 @@ import io.flotilla.common.log.TopicService;
 import io.flotilla.common.runtime.NodeRuntime;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.context.ClusterInfo;
+import io.flotilla.node.context.DiskSpaceMonitor;
 import io.flotilla.node.context.NodeTuning;
 import io.flotilla.node.data.PartitionRouter;
 import io.flotilla.node.data.SegmentReads;
@@ -29,6 +30,9 @@ public final class LogCleaner {
   /** The retention intervals for which a partition is skipped after a failed pass. */
   private static final int FAILURE_INTERVAL_COUNT = 120;
 
+  /** The same after a pass that lacked disk space, which has read the whole partition. */
+  private static final int FULL_DISK_INTERVAL_COUNT = 6;
+
   private static final int MAX_REPORTED_STALL_COUNT = 100;
 
   private record Candidate(Topic topic, int partitionId) {}
@@ -42,6 +46,7 @@ public final class LogCleaner {
   private final PartitionRouter router;
   private final TopicService catalog;
   private final IntSupplier formatVersion;
+  private final DiskSpaceMonitor diskMonitor;
   private final ArrayDeque<Candidate> candidates = new ArrayDeque<>();
 
   /** By partition ID. */
@@ -59,7 +64,8 @@ public final class LogCleaner {
       SegmentReads segmentReads,
       PartitionRouter router,
       TopicService catalog,
-      IntSupplier formatVersion) {
+      IntSupplier formatVersion,
+      DiskSpaceMonitor diskMonitor) {
     this.runtime = runtime;
     this.scheduler = scheduler;
     this.random = random;
@@ -69,13 +75,14 @@ public final class LogCleaner {
     this.router = router;
     this.catalog = catalog;
     this.formatVersion = formatVersion;
+    this.diskMonitor = diskMonitor;
   }
 
   /** Called once. */
   public void startCleaning(RecordCompressor compressor) {
     scheduleRound(
         new CleanerContext(
-            catalog, compressor, runtime.createIoExecutor("cleaner"), formatVersion));
+            catalog, compressor, runtime.createIoExecutor("cleaner"), formatVersion, diskMonitor));
   }
 
   /** Returns, by partition ID, some of the partitions that are due and cannot be cleaned. */
@@ -144,7 +151,11 @@ public final class LogCleaner {
       callback.handleEnd(/* stall= */ null);
       return;
     }
-    CleaningPlan plan = CleaningPlan.findPlan(candidate.topic, group, partition);
+    // An ordinary pass can fill a disk that has space again when its output is discarded.
+    boolean lowSpace =
+        !group.getReplica().hasDiskSpace()
+            || stalls.get(candidate.partitionId) == CleanerStall.FULL_DISK;
+    CleaningPlan plan = CleaningPlan.findPlan(candidate.topic, group, partition, lowSpace);
     if (plan == null) {
       callback.handleEnd(/* stall= */ null);
       return;
@@ -166,10 +177,16 @@ public final class LogCleaner {
 
   private void recordStall(int partitionId, @Nullable CleanerStall stall) {
     stalls.compute(partitionId, (_, _) -> stall);
-    if (stall == CleanerStall.OVERSIZED_OUTPUT || stall == CleanerStall.MALFORMED_BATCH) {
+    int intervalCount =
+        switch (stall) {
+          case OVERSIZED_OUTPUT, MALFORMED_BATCH -> FAILURE_INTERVAL_COUNT;
+          case FULL_DISK -> FULL_DISK_INTERVAL_COUNT;
+          case DAMAGED_SEGMENT, MEMBER_BEHIND -> 0;
+          case null -> 0;
+        };
+    if (intervalCount > 0) {
       retryTimesNanos.put(
-          partitionId,
-          scheduler.getNanoTime() + FAILURE_INTERVAL_COUNT * tuning.retentionIntervalNanos());
+          partitionId, scheduler.getNanoTime() + intervalCount * tuning.retentionIntervalNanos());
     }
   }
 }

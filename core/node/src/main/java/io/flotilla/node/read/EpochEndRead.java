@@ -30,7 +30,12 @@ record EpochEndRead(SegmentReads segmentReads, ServingGroup group, OwnedPartitio
       resultHandler.accept(OptionalLong.of(partition.getEndOffset()));
     } else {
       EpochEndSearch.findEndOffset(
-          this::readBatch, startOffset, partition.getEndOffset(), leaderEpoch, resultHandler);
+          this::readBatch,
+          startOffset,
+          partition.getEndOffset(),
+          leaderEpoch,
+          partition.listResumeGapOffsets(),
+          resultHandler);
     }
   }
 

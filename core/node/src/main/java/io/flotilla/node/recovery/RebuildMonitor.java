@@ -25,8 +25,6 @@ import io.flotilla.raft.Lifecycle;
 import io.flotilla.raft.Member;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentStore;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -90,8 +88,9 @@ public final class RebuildMonitor {
   }
 
   /**
-   * The segments of deleted and moved partitions can take the space that the learners need. Their
-   * promotion would release them, and depends only on segments that the leaders name.
+   * The segments of deleted and moved partitions, and those that the cleaner has replaced, can take
+   * the space that the learners need. Their promotion would release them, and depends only on
+   * segments that the leaders name.
    */
   private void checkSegmentsOfFormerPartitions() {
     if (diskMonitor.isDiskFull() && !listAwaitedLearners().isEmpty()) {
@@ -137,16 +136,13 @@ public final class RebuildMonitor {
             if (segments == null || !continuesSetAsideLog(learner, segments.getHistory())) {
               return;
             }
-            IntSet partitionIds =
-                IntOpenHashSet.toSet(
-                    segments.segmentIds().stream().mapToInt(SegmentId::partitionId));
-            releasedIds.removeIf(id -> partitionIds.contains(id.partitionId()));
+            segments.segmentIds().forEach(releasedIds::remove);
             pendingLearners.remove(learner);
             if (pendingLearners.isEmpty()
                 && !releasedIds.isEmpty()
                 && learners.equals(listAwaitedLearners())) {
               LOGGER.info(
-                  "Releasing retained segments of deleted and moved partitions: nodeId={} segmentCount={}",
+                  "Releasing retained segments that no leader names: nodeId={} segmentCount={}",
                   messenger.getLocalNodeId(),
                   releasedIds.size());
               host.getCheckpointer().releaseExpiredSegments(releasedIds);

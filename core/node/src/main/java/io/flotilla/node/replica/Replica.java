@@ -232,6 +232,10 @@ public final class Replica implements ReplicatedLog, LocalReplica {
         voter -> !network.isDiskFull(voter.nodeId()) && !silentMembers.contains(voter));
   }
 
+  public boolean hasFullDisk(Member peer) {
+    return network.isDiskFull(peer.nodeId());
+  }
+
   public boolean admitRequest(RaftMessage.AppendRequest request) {
     return admission.admitRequest(request, raft.getLastIndex());
   }

@@ -120,7 +120,9 @@ public final class AgeDriver {
             long overlapMillis = ageClock.getStartMillis() - confirmedMillis;
             advanced.put(
                 partition.getOwnership(),
-                getLocalAges(partition).advanceAges(elapsedMillis, partition, overlapMillis));
+                getLocalAges(partition)
+                    .advanceAges(elapsedMillis, partition, overlapMillis)
+                    .mergeMarks(partition.getClosedSegments()));
           }
         });
     localStep.addStep(

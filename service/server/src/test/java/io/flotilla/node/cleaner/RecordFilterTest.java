@@ -177,7 +177,7 @@ class RecordFilterTest {
     var filter =
         new RecordFilter(
             new CleaningPlan(
-                List.of(), new OffsetRange(cleanEndOffset, endOffset), tombstoneEndOffset),
+                List.of(), new OffsetRange(cleanEndOffset, endOffset), tombstoneEndOffset, false),
             COMPRESSOR,
             maxMapBytes);
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();

@@ -10,6 +10,7 @@ import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.runtime.Lane;
 import io.flotilla.partition.OwnedPartition;
 import io.flotilla.simulator.checker.KeyedLog;
 import io.flotilla.simulator.checker.KeyedLog.KeyedRecord;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,6 +32,9 @@ import org.junit.jupiter.api.Test;
 class CompactionScenarioTest extends RecoveryScenarioBase {
   private static final String NAME = "compacted";
   private static final int KEY_COUNT = 200;
+
+  /** Three quarters of the reserve. */
+  private static final long FULL_DISK_BYTES = 3 << 18;
 
   private final KeyedLog log = new KeyedLog();
   private ScenarioClient keyedClient;
@@ -154,6 +159,154 @@ class CompactionScenarioTest extends RecoveryScenarioBase {
     appendRandomBatches(100);
     moveTo(DESTINATION);
     assertCleanOnEveryVoter(DESTINATION);
+  }
+
+  @Test
+  void fullDisksAreCleanedWhateverTheDirtyRatio() {
+    cluster.setTopicSettings(NAME, Map.of("min.cleanable.dirty.ratio", "1"));
+    startCompaction();
+    appendRecord(1, 7);
+    appendRecord(1, 8);
+    waitForScan(KeyedLog::isClean);
+    IntStream.range(0, 100).forEach(value -> appendRecord(2, value));
+    cluster.runFor(ofSeconds(5));
+    assertThat(scanLog()).hasSize(101);
+
+    fillDisks();
+
+    waitForScan(scanned -> scanned.size() < 50);
+    enlargeDisks();
+  }
+
+  @Test
+  void passThatFreesNoSpaceOnFullDisksIsReportedUntilItFinishes() {
+    IntStream.range(0, 100).forEach(key -> appendRecord(key, 7));
+    fillDisks();
+    startCompaction();
+
+    waitForStalls(List.of(NAME + ":0"));
+
+    enlargeDisks();
+    waitForStalls(List.of());
+  }
+
+  @Test
+  void passWaitsForMemberThatIsBehind() {
+    appendRandomBatches(300);
+    cluster.runFor(ofSeconds(3));
+    PeerFrames frames = dropEntriesFor(findFollower());
+    appendRandomBatches(1);
+    cluster.runFor(ofSeconds(3));
+    startCompaction();
+
+    waitForStalls(List.of(NAME + ":0"));
+
+    assertThat(scanLog()).hasSize((int) log.getEndOffset());
+    frames.stopDropping();
+    assertCleanOnEveryVoter(SOURCE);
+    waitForStalls(List.of());
+  }
+
+  @Test
+  void fullVoterKeepsReplacedSegmentsWhileItsReserveHasRoom() {
+    appendRandomBatches(300);
+    cluster.runFor(ScenarioCluster.CHECKPOINT_DURATION);
+    SimulatedNode follower = findFollower();
+    List<String> expectedFiles = keyedClient.listSegmentFiles(follower.getNodeId());
+    follower.setAvailableBytes(FULL_DISK_BYTES);
+    PeerFrames frames = dropEntriesFor(follower);
+    startCompaction();
+
+    waitForScan(KeyedLog::isClean);
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(keyedClient.listSegmentFiles(follower.getNodeId())).isEqualTo(expectedFiles);
+    frames.stopDropping();
+    enlargeDisks();
+  }
+
+  @Test
+  void rebuiltNodeDeletesReplacedSegmentsToMakeRoom() {
+    appendRandomBatches(300);
+    cluster.runFor(ScenarioCluster.CHECKPOINT_DURATION);
+    SimulatedNode follower = findFollower();
+    int nodeId = follower.getNodeId();
+    List<String> formerFiles = keyedClient.listSegmentFiles(nodeId);
+    cluster.setAdminNode(keyedClient.findLeader());
+    follower.getMachine().losePower();
+    cluster.getDisk(nodeId).listAllFiles().stream()
+        .filter(path -> path.startsWith("wal/"))
+        .forEach(cluster.getDisk(nodeId)::loseFile);
+    startCompaction();
+    waitForScan(KeyedLog::isClean);
+    follower.setAvailableBytes(FULL_DISK_BYTES);
+    // The successors cannot be copied, so no promotion releases the segments.
+    PeerFrames frames = PeerFrames.install(cluster.getNetwork());
+    frames.dropFrames(frame -> frame.hasEndpoint("capture-snapshot"));
+
+    cluster.startNode(follower);
+
+    cluster.waitUntil(() -> !keyedClient.listSegmentFiles(nodeId).contains(formerFiles.getFirst()));
+    frames.stopDropping();
+    enlargeDisks();
+    assertCleanOnEveryVoter(SOURCE);
+  }
+
+  @Test
+  void ageMarksOfCleanedSegmentsAreMerged() {
+    startCompaction();
+    for (int value = 0; value < 60; value++) {
+      appendRecord(1, value);
+      cluster.runFor(ofSeconds(1));
+    }
+
+    assertThat(getPartition(keyedClient.findLeader()).getAges().marks()).hasSizeLessThan(10);
+  }
+
+  private SimulatedNode findFollower() {
+    List<SimulatedNode> voters = new ArrayList<>(cluster.listVoters(SOURCE));
+    voters.remove(keyedClient.findLeader());
+    return voters.getLast();
+  }
+
+  /** Heartbeats still arrive. */
+  private PeerFrames dropEntriesFor(SimulatedNode node) {
+    PeerFrames frames = PeerFrames.install(cluster.getNetwork());
+    frames.dropFrames(frame -> frame.isAddressedTo(node) && frame.lane() == Lane.REPLICATION);
+    return frames;
+  }
+
+  private void enlargeDisks() {
+    cluster
+        .listNodes()
+        .forEach(node -> cluster.getDisk(node.getNodeId()).setCapacityBytes(1L << 40));
+  }
+
+  private void fillDisks() {
+    cluster.runFor(ScenarioCluster.CHECKPOINT_DURATION);
+    for (SimulatedNode voter : cluster.listVoters(SOURCE)) {
+      voter.setAvailableBytes(FULL_DISK_BYTES);
+    }
+    cluster.runFor(ofSeconds(2));
+  }
+
+  private void waitForStalls(List<String> expected) {
+    Supplier<List<String>> listStalledPartitions =
+        () ->
+            cluster
+                .executeAdminRequest(
+                    new AdminRequest.ListProblems(), AdminResponse.ProblemList.class)
+                .problems()
+                .stream()
+                .filter(problem -> problem.kind() == AdminResponse.ProblemKind.COMPACTION_STALLED)
+                .flatMap(problem -> problem.partitions().stream())
+                .toList();
+    for (int attempt = 0;
+        attempt < 30 && !listStalledPartitions.get().equals(expected);
+        attempt++) {
+      cluster.runFor(ofSeconds(1));
+    }
+    assertThat(listStalledPartitions.get()).isEqualTo(expected);
   }
 
   @Test
