@@ -219,6 +219,13 @@ class CheckerTest(unittest.TestCase):
         for offsets in [7, 8], [0]:
             self.assert_failures(["new-records"], Incarnation(2, ["2-0", "2-1"], offsets))
 
+    def test_detects_reused_and_sparse_offsets_after_recreation(self):
+        predecessor = Incarnation(1, ["1-0", "1-1"], [0, 1])
+        self.assert_failures([], predecessor, Incarnation(2, ["2-0", "2-1"], [2, 3]))
+        for offsets in [0, 1], [1, 2], [2, 4]:
+            successor = Incarnation(2, ["2-0", "2-1"], offsets)
+            self.assert_failures(["new-records"], predecessor, successor)
+
     def test_detects_inherited_and_lost_offsets_after_recreation(self):
         old_commit = create_commit(60, 1, topic="recreated#1")
         new_commit = create_commit(80, 3, topic="recreated#2")

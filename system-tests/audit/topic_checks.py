@@ -76,10 +76,16 @@ def check_timestamps(history) -> Iterator[str | None]:
 
 def check_recreated_records(history) -> Iterator[str | None]:
     reads = group_by(history.events_by_type[IncarnationRead], attrgetter("incarnation"))
+    end_offset = 0
     for incarnation, values, offsets in history.events_by_type[Incarnation]:
-        is_dense = len(offsets) == len(values) and all(
-            offset in (None, index) for index, offset in enumerate(offsets)
-        )
+        first_offsets = {
+            offset - index for index, offset in enumerate(offsets) if offset is not None
+        }
+        first_offset = min(first_offsets, default=end_offset)
+        # Only a topic with a predecessor begins with a gap, which covers that one's offsets.
+        is_unused = first_offset >= end_offset if end_offset else first_offset == 0
+        is_dense = len(offsets) == len(values) and len(first_offsets) <= 1 and is_unused
+        end_offset = first_offset + len(values)
         description = f"{incarnation=} expected_count={len(values)}"
         yield (
             None if is_dense else f"{description}: {len(offsets)} acknowledged from {offsets[:1]}"
@@ -88,7 +94,7 @@ def check_recreated_records(history) -> Iterator[str | None]:
             records = list(zip(read.offsets, read.values))
             yield (
                 None
-                if records == list(enumerate(values))
+                if records == list(enumerate(values, first_offset))
                 else f"{description}: {read.reader} received {len(records)} from {records[:1]}"
             )
 

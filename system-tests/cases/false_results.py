@@ -153,7 +153,6 @@ def test_commit_for_recreated_topic(cluster):
 
 
 @mark_ci
-@mark_expected_failure
 def test_commit_without_membership_for_recreated_topic(cluster):
     """A consumer with assign() commits its position after the topic has been created again."""
 
@@ -174,7 +173,9 @@ def test_commit_without_membership_for_recreated_topic(cluster):
     wire.append_values(cluster, 0, wire.create_values("new", 150))
     if not cluster.is_control:
         commit_position()
-    check_equal(max(consumer.committed([TopicPartition("auth", 0)], 60)[0].offset, 0), 0)
+    committed_offset = consumer.committed([TopicPartition("auth", 0)], 60)[0].offset
+    offsets = wire.read_values(cluster, 0)
+    check_equal((len(offsets), [item for item in offsets if item < committed_offset]), (150, []))
 
 
 def commit_position_of_deleted_topic(cluster):
@@ -201,7 +202,6 @@ def test_java_successor_of_position_without_membership(cluster):
 
 
 @mark_ci
-@mark_expected_failure
 def test_librdkafka_successor_of_position_without_membership(cluster):
     """librdkafka validates the epoch only if it learns the leader after the committed offset."""
     commit_position_of_deleted_topic(cluster)

@@ -35,11 +35,16 @@ def create_partition(cluster):
     cluster.create_topic("auth")
 
 
-def check_later_records(cluster, observation_seconds):
-    poll_until(lambda: cluster.count_records("auth") != RECORD_COUNT, observation_seconds, 0.5)
+def check_later_records(cluster, observation_seconds, first_offset=0):
+    def count_records():
+        """Offsets do not count the records of a recreated topic, which begins with a gap."""
+        start_offset = cluster.list_partitions("auth")[0]["start_offset"]
+        return cluster.count_records("auth") - max(0, first_offset - (start_offset or 0))
+
+    poll_until(lambda: count_records() != RECORD_COUNT, observation_seconds, 0.5)
     time.sleep(2)
     log_event(cluster.list_partitions("auth"))
-    check_equal(f"record_count={cluster.count_records('auth')}", f"record_count={RECORD_COUNT}")
+    check_equal(f"record_count={count_records()}", f"record_count={RECORD_COUNT}")
 
 
 def end_pause(cluster, node):
@@ -104,20 +109,21 @@ def test_java_at_paused_leader(cluster):
 
 @mark_ci
 def test_recreated_topic_at_paused_node(cluster):
-    """The request names an offset of a topic that is then deleted, and its client has left."""
+    """The request names the end of a topic that is then deleted, and its client has left."""
     create_partition(cluster)
     append_records(cluster)
     node = cluster.list_followers()[0]
     with wire.KafkaConnection(node) as connection:
         connection.call_api(wire.API_VERSIONS, 0, b"")
         node.pause_process()
-        connection.send_request(DELETE_RECORDS, 0, encode_deletion(RECORD_COUNT // 2))
+        connection.send_request(DELETE_RECORDS, 0, encode_deletion(END_OFFSET))
         time.sleep(2)
     cluster.run_command("topic delete auth --yes")
     cluster.create_topic("auth")
+    first_offset = cluster.list_partitions("auth")[0]["end_offset"]
     append_records(cluster)
     end_pause(cluster, node)
-    check_later_records(cluster, 15)
+    check_later_records(cluster, 15, first_offset)
 
 
 @mark_slow

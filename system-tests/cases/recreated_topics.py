@@ -7,9 +7,9 @@ from confluent_kafka import ConsumerGroupTopicPartitions, TopicPartition
 from confluent_kafka.admin import AdminClient
 
 from harness import wire
-from harness.drivers import Driver, start_java
+from harness.drivers import Driver, start_java, start_python
 from harness.librdkafka import create_consumer
-from harness.promise import check_equal, mark_expected_failure
+from harness.promise import check_equal, mark_ci
 from harness.support import log_event, poll_until, start_thread, wait_until
 
 
@@ -154,7 +154,6 @@ def test_busy_consumer_without_epochs(cluster):
     check_busy_consumer(cluster, restarts_node=False)
 
 
-@mark_expected_failure
 def test_reconnected_consumer_without_epochs(cluster):
     check_busy_consumer(cluster, restarts_node=not cluster.is_control)
 
@@ -170,3 +169,46 @@ def test_copied_offset_with_foreign_epoch(cluster):
     change = ConsumerGroupTopicPartitions("settlement", [position])
     log_event(f"error={admin.alter_consumer_group_offsets([change])['settlement'].exception()}")
     check_equal(list_committed_offsets(cluster, "settlement", 1), [100])
+
+
+def create_filled_topic(cluster):
+    cluster.create_topic("auth", 2)
+    for index in (0, 1):
+        cluster.run_command(f"append auth:{index}", input_text="value\n" * 1000)
+
+
+def test_return_to_partition_of_recreated_topic(cluster):
+    """The consumer has given up partition 1 with a backlog, or in a control has never read it.
+    After the recreation it takes that partition over at a stored offset of the new topic."""
+    cluster.initialize(3, 1)
+    create_filled_topic(cluster)
+    arguments = cluster.get_bootstrap(), "0" if cluster.is_control else "1,0"
+    consumer = start_python("returning_consumer.py", *arguments, interpreter="/usr/bin/python3")
+    consumer.read_line()
+    cluster.run_command("topic delete auth --yes")
+    create_filled_topic(cluster)
+    end_offset = cluster.list_partitions("auth")[1]["end_offset"]
+    consumer.write_line(str(end_offset - 500))
+    check_equal(consumer.read_line(), f"record_count=500 position={end_offset}")
+
+
+@mark_ci
+def test_commands_across_first_gap(cluster):
+    """`read`, a backup and its restore get the records of a topic that begins with a gap."""
+
+    def read_lines():
+        return [cluster.run_command(f"read auth:{index}").splitlines() for index in range(2)]
+
+    cluster.initialize(1, 1)
+    cluster.create_topic("auth")
+    append_records(cluster, "old", 100, 1)
+    cluster.run_command("topic delete auth --yes")
+    cluster.create_topic("auth", 2)
+    check_equal(read_lines(), [[], []])
+    check_equal(list(wire.append_values(cluster, 0, [b"new"])), [100])
+    check_equal(read_lines(), [["new"], []])
+    target = cluster.directory / "target"
+    cluster.run_command(f"backup {target}")
+    cluster.run_command("topic delete auth --yes")
+    cluster.run_command(f"restore {target} --topic auth")
+    check_equal((read_lines(), wire.read_values(cluster, 0)), ([["new"], []], {100: b"new"}))

@@ -98,6 +98,7 @@ final class Membership {
             previous == null ? NO_ASSIGNMENT : previous.assignment());
     boolean restarted = previous != null && !previous.getMemberId().equals(memberId);
     if (previous != null) {
+      storeInitialOffsets(previous);
       endSession(
           previous.getMemberId(),
           restarted ? GroupError.FENCED_INSTANCE_ID : GroupError.REBALANCE_IN_PROGRESS);
@@ -175,6 +176,22 @@ final class Membership {
     Member member = requireNonNull(group.findMember(identity));
     Set<String> names = Protocols.findTopics(group.getSummary().protocolType(), member.profile());
     return names != null && names.contains(topic.name());
+  }
+
+  /**
+   * A member that subscribed to a topic before its creation gets all its records, also if the group
+   * has rebalanced while a predecessor was absent. A restore and a mirror bring their own offsets.
+   */
+  private void storeInitialOffsets(Member member) {
+    Set<String> names = Protocols.findTopics(group.getSummary().protocolType(), member.profile());
+    if (names != null && member.assignment().length > 0) {
+      Map<String, Topic> topics = context.clusterViews().get().getTopics();
+      names.stream()
+          .sorted()
+          .flatMap(name -> Stream.ofNullable(topics.get(name)))
+          .filter(topic -> topic.importState() == null && isNewerThanAssignments(topic))
+          .forEach(topic -> store.storeInitialOffsets(group, topic));
+    }
   }
 
   private boolean isNewerThanAssignments(Topic topic) {

@@ -6,6 +6,7 @@ import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,22 +46,25 @@ public sealed interface GroupCommand {
    *
    * @param timestampsValidated no node can run the release of format version 1 any more
    * @param importingIds those of the partitions that take imports instead of appends
+   * @param firstOffsetsById of the partitions that begin with a gap up to that offset
    */
   @Tag(0x3cfd0105)
   record CreatePartitions(
       int[] partitionIds,
       @Since(2) int firstLeaderEpoch,
       @Since(2) boolean timestampsValidated,
-      @Since(4) List<Integer> importingIds)
+      @Since(4) List<Integer> importingIds,
+      @Since(5) Map<Integer, Long> firstOffsetsById)
       implements GroupCommand {
     public CreatePartitions(int[] partitionIds) {
-      this(partitionIds, 0, false, List.of());
+      this(partitionIds, 0, false, List.of(), Map.of());
     }
   }
 
   /** In the owner, while no move of the partitions is open: drops them and all their history. */
   @Tag(0x758716f4)
-  record DeletePartitions(int[] partitionIds, @Since(2) boolean recordsLeaderEpoch)
+  record DeletePartitions(
+      int[] partitionIds, @Since(2) boolean recordsLeaderEpoch, @Since(5) boolean recordsEndOffset)
       implements GroupCommand {}
 
   /** In the owner: stores batches at their own offsets. Segments roll at {@code segmentBytes}. */

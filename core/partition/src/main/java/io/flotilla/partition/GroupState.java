@@ -49,7 +49,8 @@ public final class GroupState {
       List<OwnedPartition.State> partitions,
       MoveTable.State moveTable,
       GroupRecoveryState.State recovery,
-      @Since(2) int firstLeaderEpoch) {}
+      @Since(2) int firstLeaderEpoch,
+      @Since(5) long maxDeletedEndOffset) {}
 
   private final int groupId;
   private final SegmentStore store;
@@ -60,6 +61,7 @@ public final class GroupState {
   private long lastWallClockMillis;
   private long nextProducerNumber;
   private int firstLeaderEpoch;
+  private long maxDeletedEndOffset;
 
   /** The capture that may still read this state. */
   private @Nullable GroupCapture pendingCapture;
@@ -71,12 +73,13 @@ public final class GroupState {
     Snapshot state =
         snapshot.length == 0
             ? new Snapshot(
-                0, 0, 0, List.of(), MoveTable.State.EMPTY, GroupRecoveryState.State.EMPTY, 0)
+                0, 0, 0, List.of(), MoveTable.State.EMPTY, GroupRecoveryState.State.EMPTY, 0, 0)
             : SNAPSHOT_CODEC.decode(snapshot);
     clockMillis = state.clockMillis;
     lastWallClockMillis = state.lastWallClockMillis;
     nextProducerNumber = state.nextProducerNumber;
     firstLeaderEpoch = state.firstLeaderEpoch;
+    maxDeletedEndOffset = state.maxDeletedEndOffset;
     moveTable = new MoveTable(state.moveTable);
     recovery = new GroupRecoveryState(state.recovery);
     for (OwnedPartition.State partition : state.partitions) {
@@ -119,6 +122,11 @@ public final class GroupState {
   /** Returns the lowest leader epoch above those of all partitions that the group has deleted. */
   public int getFirstLeaderEpoch() {
     return firstLeaderEpoch;
+  }
+
+  /** Returns the highest end offset of the partitions that the group has deleted. */
+  public long getMaxDeletedEndOffset() {
+    return maxDeletedEndOffset;
   }
 
   long getClockMillis() {
@@ -171,13 +179,14 @@ public final class GroupState {
         for (int partitionId : create.partitionIds()) {
           PartitionEpoch ownership = new PartitionEpoch(partitionId, 1);
           if (moveTable.isOpen(ownership)) {
-            addPartition(
+            OwnedPartition partition =
                 OwnedPartition.createEmpty(
                     ownership,
                     create.firstLeaderEpoch() - term,
                     create.timestampsValidated(),
-                    importingIds.contains(partitionId)),
-                listener);
+                    importingIds.contains(partitionId));
+            partition.skipToOffset(create.firstOffsetsById().getOrDefault(partitionId, 0L), store);
+            addPartition(partition, listener);
           }
         }
       }
@@ -186,6 +195,9 @@ public final class GroupState {
           OwnedPartition partition = partitions.get(partitionId);
           if (partition != null && delete.recordsLeaderEpoch()) {
             firstLeaderEpoch = Math.max(firstLeaderEpoch, partition.getLeaderEpoch(term) + 1);
+          }
+          if (partition != null && delete.recordsEndOffset()) {
+            maxDeletedEndOffset = Math.max(maxDeletedEndOffset, partition.getEndOffset());
           }
           deletePartition(partitionId, listener);
         }
@@ -291,6 +303,7 @@ public final class GroupState {
     long wallClock = lastWallClockMillis;
     long producerNumber = nextProducerNumber;
     int leaderEpoch = firstLeaderEpoch;
+    long deletedEndOffset = maxDeletedEndOffset;
     return (partitionStates, moveTableState) ->
         SNAPSHOT_CODEC.encode(
             new Snapshot(
@@ -300,7 +313,8 @@ public final class GroupState {
                 partitionStates,
                 moveTableState,
                 recoveryState,
-                leaderEpoch));
+                leaderEpoch,
+                deletedEndOffset));
   }
 
   private GroupRecoveryState.Target createRecoveryTarget(long term, GroupListener listener) {

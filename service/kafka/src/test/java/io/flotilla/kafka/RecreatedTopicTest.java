@@ -7,8 +7,6 @@ import io.flotilla.common.log.Topic;
 import java.io.IOException;
 import java.util.List;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
-import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
@@ -94,29 +92,6 @@ final class RecreatedTopicTest {
 
     assertThat(response.responses()).isEmpty();
     assertThat(response.errorCode()).isEqualTo(Errors.FETCH_SESSION_ID_NOT_FOUND.code());
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void positionInPredecessorIsOutOfRangeOnceExceptForKafkajs(boolean isKafkajs) throws IOException {
-    client.call(new ApiVersionsRequestData(), isKafkajs ? 2 : 3, ApiVersionsResponseData.class);
-    client.appendBatch("auth", 0, TestBatches.createBatch(10));
-    assertThat(fetchError(predecessor, 0)).isEqualTo(Errors.NONE);
-    Topic successor = cluster.createTopic("auth", 1);
-    client.appendBatch("auth", 0, TestBatches.createBatch(10));
-    client.appendBatch("auth", 0, TestBatches.createBatch(10));
-
-    assertThat(fetchError(successor, 1)).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
-    assertThat(fetchError(successor, 1))
-        .isEqualTo(isKafkajs ? Errors.OFFSET_OUT_OF_RANGE : Errors.NONE);
-    assertThat(fetchError(successor, 0)).isEqualTo(Errors.NONE);
-    assertThat(fetchError(successor, 1)).isEqualTo(Errors.NONE);
-  }
-
-  private Errors fetchError(Topic topic, long offset) throws IOException {
-    var response =
-        client.call(TestRequests.createFetch(topic, offset, 0), 11, FetchResponseData.class);
-    return Errors.forCode(response.responses().getFirst().partitions().getFirst().errorCode());
   }
 
   private short commitOffset(long offset) throws IOException {

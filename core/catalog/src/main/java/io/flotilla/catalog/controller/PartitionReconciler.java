@@ -43,7 +43,12 @@ final class PartitionReconciler {
   }
 
   void reconcile() {
-    groupByOwner(context.getPartitions().listUnconfirmedIds()).forEach(this::createPartitions);
+    List<Integer> unconfirmedIds = context.getPartitions().listUnconfirmedIds();
+    if (!unconfirmedIds.isEmpty()) {
+      Map<Integer, Long> firstOffsetsById = context.state().computeFirstOffsets();
+      groupByOwner(unconfirmedIds)
+          .forEach((groupId, ids) -> createPartitions(groupId, ids, firstOffsetsById));
+    }
     groupByOwner(context.getPartitions().listDeletableIds()).forEach(this::deletePartitions);
     // A paused operation starts its waves again.
     slowStartsByOperationId.keySet().removeIf(id -> !context.getOperations().isRunning(id));
@@ -62,9 +67,13 @@ final class PartitionReconciler {
     return idsByOwner;
   }
 
-  private void createPartitions(int groupId, IntList ids) {
+  private void createPartitions(int groupId, IntList ids, Map<Integer, Long> firstOffsetsById) {
     IntSet importingIds = TopicImports.collectPartitionIds(context.state().listTopics(), _ -> true);
     int[] partitionIds = ids.toIntArray();
+    Map<Integer, Long> firstOffsets = new TreeMap<>();
+    ids.intStream()
+        .boxed()
+        .forEach(id -> firstOffsets.compute(id, (_, _) -> firstOffsetsById.get(id)));
     steps.callLeader(
         List.of("create-partitions", partitionIds[0]),
         new GroupRequest.CreatePartitions(
@@ -73,7 +82,8 @@ final class PartitionReconciler {
             context.state().getFirstLeaderEpoch(),
             steps.getGeneration(groupId),
             steps.getFenceEpoch(),
-            ids.intStream().filter(importingIds::contains).boxed().toList()),
+            ids.intStream().filter(importingIds::contains).boxed().toList(),
+            firstOffsets),
         response ->
             response instanceof GroupResponse.Accepted
                 ? new CatalogCommand.ConfirmPartitions(groupId, partitionIds)
@@ -88,10 +98,12 @@ final class PartitionReconciler {
             groupId, partitionIds, steps.getGeneration(groupId), steps.getFenceEpoch()),
         response ->
             switch (response) {
-              case GroupResponse.Deleted(int firstLeaderEpoch) ->
-                  new CatalogCommand.ConfirmDeletion(partitionIds, firstLeaderEpoch);
+              case GroupResponse.Deleted(int firstLeaderEpoch, Map<Integer, Long> endOffsetsById) ->
+                  new CatalogCommand.ConfirmDeletion(
+                      partitionIds, firstLeaderEpoch, endOffsetsById);
               case GroupResponse.Accepted _ ->
-                  new CatalogCommand.ConfirmDeletion(partitionIds, /* firstLeaderEpoch= */ 0);
+                  new CatalogCommand.ConfirmDeletion(
+                      partitionIds, /* firstLeaderEpoch= */ 0, Map.of());
               default -> null;
             });
   }

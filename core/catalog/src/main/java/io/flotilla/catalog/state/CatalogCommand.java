@@ -201,7 +201,10 @@ public sealed interface CatalogCommand {
 
   /** Records that the owner has committed the deletion of these partitions. */
   @Tag(0x3107268e)
-  record ConfirmDeletion(int[] partitionIds, @Since(2) int firstLeaderEpoch)
+  record ConfirmDeletion(
+      int[] partitionIds,
+      @Since(2) int firstLeaderEpoch,
+      @Since(5) Map<Integer, Long> endOffsetsById)
       implements CatalogCommand {}
 
   /** Starts or ends maintenance. A start has no effect if it would leave a group no quorum. */

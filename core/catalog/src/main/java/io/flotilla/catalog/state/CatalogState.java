@@ -15,6 +15,7 @@ import io.flotilla.raft.Member;
 import io.flotilla.schema.Since;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,8 @@ public final class CatalogState {
       @Since(2) int firstLeaderEpoch,
       @Since(3) List<Long> deletedCreationIds,
       @Since(3) MergeReplay.@Nullable Snapshot history,
-      @Since(4) List<String> deletedNames) {}
+      @Since(4) List<String> deletedNames,
+      @Since(5) Map<String, Long> deletedEndOffsets) {}
 
   private static final Codec<Snapshot> SNAPSHOT_CODEC = Codec.create(Snapshot.class);
 
@@ -56,8 +58,7 @@ public final class CatalogState {
   /** The upper halves of the IDs of the latest deleted topics, the oldest first. */
   private final SequencedSet<Long> deletedCreationIds;
 
-  /** The names of the latest deleted topics, the oldest first. */
-  private final SequencedSet<String> deletedNames;
+  private final DeletedNames deletedNames;
 
   private MergeReplay history;
   private AccessPolicy accessPolicy;
@@ -77,7 +78,7 @@ public final class CatalogState {
         new OperationCommands(nodeGroupTable, partitions, operations, nodeGroupCommands);
     topics = new TopicTable(snapshot.topics(), partitions);
     deletedCreationIds = new LinkedHashSet<>(snapshot.deletedCreationIds());
-    deletedNames = new LinkedHashSet<>(snapshot.deletedNames());
+    deletedNames = new DeletedNames(snapshot.deletedNames(), snapshot.deletedEndOffsets());
     history = new MergeReplay(snapshot.history());
     accessPolicy = snapshot.accessPolicy();
     appliedIndex = snapshot.appliedIndex();
@@ -102,7 +103,8 @@ public final class CatalogState {
             0,
             List.of(),
             /* history= */ null,
-            List.of()));
+            List.of(),
+            Map.of()));
   }
 
   public static CatalogState decodeSnapshot(byte[] bytes) {
@@ -136,7 +138,8 @@ public final class CatalogState {
         firstLeaderEpoch,
         List.copyOf(deletedCreationIds),
         history.captureSnapshot(),
-        List.copyOf(deletedNames));
+        deletedNames.listNames(),
+        deletedNames.copyEndOffsets());
   }
 
   public boolean isFounded() {
@@ -183,7 +186,12 @@ public final class CatalogState {
 
   /** Returns whether one of the latest deleted topics had {@code name}. */
   public boolean wasNameDeleted(String name) {
-    return deletedNames.contains(name);
+    return deletedNames.containsName(name);
+  }
+
+  /** Returns the first offsets, by ID, of the partitions that begin with a gap. */
+  public Map<Integer, Long> computeFirstOffsets() {
+    return deletedNames.computeFirstOffsets(topics::findTopic);
   }
 
   public AccessPolicy getAccessPolicy() {
@@ -281,6 +289,9 @@ public final class CatalogState {
       }
       case CatalogCommand.ChangeTopics c -> changeTopics(c);
       case CatalogCommand.ConfirmDeletion c -> {
+        topics
+            .listDeletingTopics()
+            .forEach(topic -> deletedNames.recordEndOffsets(topic, c.endOffsetsById()));
         topics.confirmDeletion(c.partitionIds());
         firstLeaderEpoch = Math.max(firstLeaderEpoch, c.firstLeaderEpoch());
       }
@@ -395,13 +406,11 @@ public final class CatalogState {
       if (command.recordsDeletions() && topic != null && topics.findTopic(change) == null) {
         deletedCreationIds.add(topic.topicId().getMostSignificantBits());
         if (command.recordsNames()) {
-          deletedNames.addLast(topic.name());
+          deletedNames.addName(topic.name());
         }
       }
     }
-    while (deletedNames.size() > MAX_DELETED_CREATION_COUNT) {
-      deletedNames.removeFirst();
-    }
+    deletedNames.removeOldestNames(MAX_DELETED_CREATION_COUNT);
     while (deletedCreationIds.size() > MAX_DELETED_CREATION_COUNT) {
       deletedCreationIds.removeFirst();
     }

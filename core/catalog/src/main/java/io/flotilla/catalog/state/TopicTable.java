@@ -43,7 +43,11 @@ public final class TopicTable {
   }
 
   Snapshot captureSnapshot() {
-    return new Snapshot(listTopics(), List.copyOf(deletingTopics.values()));
+    return new Snapshot(listTopics(), listDeletingTopics());
+  }
+
+  List<Topic> listDeletingTopics() {
+    return List.copyOf(deletingTopics.values());
   }
 
   List<Topic> listTopics() {

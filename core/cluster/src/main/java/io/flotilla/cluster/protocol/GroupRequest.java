@@ -4,6 +4,7 @@ import io.flotilla.raft.Member;
 import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A request of the controller to a group's leader, sent to {@link ControlEndpoints#GROUP}. Each is
@@ -74,7 +75,8 @@ public sealed interface GroupRequest {
       @Since(2) int firstLeaderEpoch,
       @Since(2) long generation,
       @Since(2) int fenceEpoch,
-      @Since(4) List<Integer> importingIds)
+      @Since(4) List<Integer> importingIds,
+      @Since(5) Map<Integer, Long> firstOffsetsById)
       implements FencedRequest {}
 
   /** Deletes partitions that have no open move, with their history. Answered after the commit. */

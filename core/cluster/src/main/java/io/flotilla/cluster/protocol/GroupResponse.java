@@ -3,6 +3,7 @@ package io.flotilla.cluster.protocol;
 import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 import java.util.List;
+import java.util.Map;
 
 /** The answer of a node to a request for the leader of a group. */
 public sealed interface GroupResponse {
@@ -19,10 +20,14 @@ public sealed interface GroupResponse {
   @Tag(0xa3ecbab0)
   record Refused(String reason) implements GroupResponse {}
 
-  /** A committed deletion. {@code firstLeaderEpoch} exceeds the epochs of its partitions. */
+  /**
+   * A committed deletion. {@code firstLeaderEpoch} exceeds the epochs of its partitions, and {@code
+   * endOffsetsById} their offsets.
+   */
   @Tag(20)
   @Since(2)
-  record Deleted(int firstLeaderEpoch) implements GroupResponse {}
+  record Deleted(int firstLeaderEpoch, @Since(5) Map<Integer, Long> endOffsetsById)
+      implements GroupResponse {}
 
   /** A result in the encoding that the endpoint defines. */
   @Tag(0x036a1cee)

@@ -24,11 +24,14 @@ import io.flotilla.partition.RecoveryStep;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the requests that the controller and other groups send to a node's data groups. */
 public final class DataRequestHandler {
@@ -75,16 +78,12 @@ public final class DataRequestHandler {
                   create.partitionIds(),
                   chooseFirstLeaderEpoch(group.getRouteTable(), create),
                   /* timestampsValidated= */ true,
-                  create.importingIds()),
+                  create.importingIds(),
+                  create.firstOffsetsById()),
               GroupResponse.Accepted::new,
               responder);
       case GroupRequest.DeletePartitions delete ->
-          commitCommand(
-              group,
-              new GroupCommand.DeletePartitions(
-                  delete.partitionIds(), /* recordsLeaderEpoch= */ true),
-              () -> describeDeletion(group.getState()),
-              responder);
+          deletePartitions(group, delete.partitionIds(), responder);
       case GroupRequest.StartMoves start ->
           drivers
               .handoff()
@@ -369,10 +368,35 @@ public final class DataRequestHandler {
     replica.awaitDurableLog(() -> responder.accept(progress));
   }
 
-  private static GroupResponse describeDeletion(GroupState state) {
+  /**
+   * A repeated request finds no partition, and gets the bound of all that the group has deleted.
+   */
+  private static void deletePartitions(
+      DataGroup group, int[] partitionIds, Consumer<GroupResponse> responder) {
+    boolean recordsEndOffset = group.getFormatVersion() >= 5;
+    Map<Integer, @Nullable OwnedPartition> partitionsById = new TreeMap<>();
+    if (recordsEndOffset) {
+      Arrays.stream(partitionIds)
+          .forEach(id -> partitionsById.put(id, group.getState().findPartition(id)));
+    }
+    commitCommand(
+        group,
+        new GroupCommand.DeletePartitions(
+            partitionIds, /* recordsLeaderEpoch= */ true, recordsEndOffset),
+        () -> describeDeletion(group.getState(), partitionsById),
+        responder);
+  }
+
+  private static GroupResponse describeDeletion(
+      GroupState state, Map<Integer, @Nullable OwnedPartition> partitionsById) {
+    Map<Integer, Long> endOffsetsById = new TreeMap<>();
+    partitionsById.forEach(
+        (id, partition) ->
+            endOffsetsById.put(
+                id, partition == null ? state.getMaxDeletedEndOffset() : partition.getEndOffset()));
     return state.getFirstLeaderEpoch() == 0
         ? new GroupResponse.Accepted()
-        : new GroupResponse.Deleted(state.getFirstLeaderEpoch());
+        : new GroupResponse.Deleted(state.getFirstLeaderEpoch(), endOffsetsById);
   }
 
   /** Only the routes know the epochs of partitions that were deleted at format version 1. */

@@ -1,7 +1,6 @@
 package io.flotilla.kafka.fetch;
 
 import io.flotilla.common.log.ClusterView;
-import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.security.Permission;
@@ -48,7 +47,6 @@ public final class FetchHandler implements ApiHandler {
   private final Semaphore waitingPartitionPermits;
   private final FetchResultGate resultGate;
   private final FetchState state;
-  private final ServedPositions servedPositions = new ServedPositions();
 
   public FetchHandler(
       Backend backend,
@@ -176,15 +174,8 @@ public final class FetchHandler implements ApiHandler {
               fetchTopic, position.partition(), Errors.TOPIC_AUTHORIZATION_FAILED);
         } else if (topic == null || partitionId == TopicLookup.NO_PARTITION) {
           response.addMissingPartition(fetchTopic, position.partition(), missingPartitionError);
-        } else if (servedPositions.tryInvalidatePosition(
-            topic,
-            position.partition(),
-            position.fetchOffset(),
-            request.client().profile.dropsLaterFetchErrors(request))) {
-          response.addMissingPartition(
-              fetchTopic, position.partition(), Errors.OFFSET_OUT_OF_RANGE);
         } else {
-          session.setPosition(topic, partitionId, position, usesTopicIds(request));
+          session.setPosition(topic, partitionId, position);
         }
       }
     }
@@ -299,11 +290,7 @@ public final class FetchHandler implements ApiHandler {
       List<LogReader.PartitionData> results) {
     ClusterView view = backend.getView();
     for (LogReader.PartitionData result : results) {
-      FetchSession.Partition partition = session.getPartition(result.partitionId());
-      response.addResult(partition, result, view);
-      if (result.error() == LogError.NONE) {
-        servedPositions.recordResult(partition, result.endOffset());
-      }
+      response.addResult(session.getPartition(result.partitionId()), result, view);
     }
 
     state.finishPoll(response.getBatchBytes(), () -> getRoundTripNanos(request));

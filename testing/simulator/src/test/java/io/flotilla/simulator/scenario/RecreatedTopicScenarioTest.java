@@ -7,10 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.common.log.Topic;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A recreated topic starts above the leader epochs of the deleted one, so its consumers rewind. */
+/** A recreated topic starts above the leader epochs and the offsets of the deleted one. */
 final class RecreatedTopicScenarioTest extends RecoveryScenarioBase {
   private int deletedLeaderEpoch;
 
@@ -32,6 +33,46 @@ final class RecreatedTopicScenarioTest extends RecoveryScenarioBase {
     assertEpochsRiseAfterRestart();
   }
 
+  @Test
+  void offsetsRiseAcrossRestartsAndRepeatedDeletions() {
+    client.appendBatches(3);
+    long endOffset = client.getEndOffset();
+
+    for (int partitionCount : List.of(1, 3, 2)) {
+      cluster.executeAdminRequest(
+          new AdminRequest.DeleteTopic(TOPIC_NAME, describeTopic(TOPIC_NAME).topicId()),
+          AdminResponse.TopicDeleted.class);
+      cluster.runFor(CHECKPOINT_DURATION);
+      cluster.restartAfterPowerLoss(cluster.listNodes());
+      cluster.waitForFullReplication();
+      createTopic(TOPIC_NAME, partitionCount);
+
+      assertThat(describeTopic(TOPIC_NAME).partitions())
+          .hasSize(partitionCount)
+          .allSatisfy(
+              partition ->
+                  assertThat(List.of(partition.startOffset(), partition.endOffset()))
+                      .containsExactly(0L, endOffset));
+    }
+    createTopic("other", 1);
+    assertThat(describeTopic("other").partitions().getFirst().endOffset()).isZero();
+    Topic topic =
+        cluster.waitForLeader(CATALOG).findNode().getClusterView().getTopics().get(TOPIC_NAME);
+    client = new ScenarioClient(cluster, topic.partitionIds()[0]);
+    client.forgetBatchesFrom(endOffset);
+  }
+
+  private void createTopic(String name, int partitionCount) {
+    cluster.executeAdminRequest(
+        new AdminRequest.CreateTopics(name + partitionCount, List.of(name), partitionCount),
+        AdminResponse.TopicList.class);
+  }
+
+  private AdminResponse.TopicDescription describeTopic(String name) {
+    return cluster.executeAdminRequest(
+        new AdminRequest.DescribeTopic(name), AdminResponse.TopicDescription.class);
+  }
+
   private void createAndDeleteTopic() {
     cluster.listVoters(SOURCE).reversed().forEach(node -> cluster.transferLeadership(SOURCE, node));
     client.appendBatches(1);
@@ -49,6 +90,7 @@ final class RecreatedTopicScenarioTest extends RecoveryScenarioBase {
         new AdminRequest.CreateTopics("recreation", List.of(TOPIC_NAME), 3),
         AdminResponse.TopicList.class);
     cluster.runFor(ofSeconds(1));
+    long firstOffset = describeTopic(TOPIC_NAME).partitions().getFirst().endOffset();
     for (int partitionId :
         cluster
             .waitForLeader(SOURCE)
@@ -58,6 +100,7 @@ final class RecreatedTopicScenarioTest extends RecoveryScenarioBase {
             .get(TOPIC_NAME)
             .partitionIds()) {
       client = new ScenarioClient(cluster, partitionId);
+      client.forgetBatchesFrom(firstOffset);
       client.appendBatches(1);
       assertThat(getLeaderEpoch(client)).isGreaterThan(deletedLeaderEpoch);
     }

@@ -76,6 +76,11 @@ final class TopicScenarioTest extends ScenarioBase {
     List<ScenarioClient> clients = cluster.createTopic(NAME, 3);
     clients.forEach(each -> each.appendFillerBatches(30));
     UUID topicId = describeTopic().topicId();
+    long endOffset =
+        describeTopic().partitions().stream()
+            .mapToLong(AdminResponse.PartitionStatus::endOffset)
+            .max()
+            .orElseThrow();
     List<SimulatedNode> owners = cluster.listVoters(DESTINATION);
     owners.forEach(node -> node.getMachine().losePower());
     CompletableFuture<AdminResponse> response = startDeletion();
@@ -102,7 +107,7 @@ final class TopicScenarioTest extends ScenarioBase {
         new AdminRequest.DeleteTopic(NAME, topicId), AdminResponse.TopicDeleted.class);
     assertThat(describeTopic().partitions())
         .extracting(AdminResponse.PartitionStatus::endOffset)
-        .containsExactly(0L);
+        .containsExactly(endOffset);
     assertThat(getPartitionIds()).containsExactly(clients.getLast().getPartitionId() + 1);
   }
 

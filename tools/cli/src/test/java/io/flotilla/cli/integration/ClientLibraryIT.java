@@ -108,7 +108,7 @@ class ClientLibraryIT {
 
     assertThat(client.createTopics(List.of("cycled"), 2).join()).hasSize(2);
     assertThat(client.createProducer().append(partition, new byte[1]).join())
-        .isEqualTo(new AppendResult.Acknowledged(0));
+        .isEqualTo(new AppendResult.Acknowledged(1));
   }
 
   private static String readCodeBlock(String language) throws IOException {

@@ -22,14 +22,26 @@ import tools.jackson.databind.JsonNode;
  * Writes and checks every kind of stored state in a cluster of two groups. Each {@code name} has
  * its own topic, consumer group and user.
  */
-record StoredState(TestCluster cluster, String name) {
+final class StoredState {
   private static final int PARTITION_COUNT = 2;
   private static final int BATCH_COUNT = 20;
   private static final int BATCH_RECORD_COUNT = 3;
   private static final long PRODUCER_ID = 4242;
   private static final OffsetAndMetadata COMMITTED_OFFSET = new OffsetAndMetadata(17, "metadata");
 
+  private final TestCluster cluster;
+  private final String name;
+
+  /** From format version 5 on, a recreated topic begins above the record of its predecessor. */
+  private long firstOffset;
+
+  StoredState(TestCluster cluster, String name) {
+    this.cluster = cluster;
+    this.name = name;
+  }
+
   void writeState() throws Exception {
+    firstOffset = cluster.runJson("status").path("format_version").asInt(0) >= 5 ? 1 : 0;
     cluster.runJson("topic create " + name);
     cluster.startCommand("append " + name).writeInput("deleted\n").assertExitCode(0);
     cluster.runJson("topic delete --yes " + name);
@@ -101,7 +113,7 @@ record StoredState(TestCluster cluster, String name) {
                 .until(
                     () -> sendBatch(admin, partitionIndex, sequence),
                     result -> result.errorCode() == 0);
-        assertThat(response.baseOffset()).isEqualTo(sequence);
+        assertThat(response.baseOffset()).isEqualTo(firstOffset + sequence);
       }
     }
   }
@@ -136,8 +148,8 @@ record StoredState(TestCluster cluster, String name) {
     }
   }
 
-  private String[] createValues(int partitionIndex, int firstOffset, int count) {
-    return IntStream.range(firstOffset, firstOffset + count)
+  private String[] createValues(int partitionIndex, int sequence, int count) {
+    return IntStream.range(sequence, sequence + count)
         .mapToObj(offset -> name + ":" + partitionIndex + "@" + offset)
         .toArray(String[]::new);
   }

@@ -1,0 +1,30 @@
+# Consumers skipped records of a recreated or restored topic
+
+**Found by** model-made tests of releases 0.2 to 0.4, on real processes.
+
+| Symptom | Cause |
+| --- | --- |
+| After a reconnection, at another leader, or through a commit without membership, a consumer continued in the new topic at its old offset | Both topics used the same offsets, and such clients name a topic only by its name |
+| kafka-python got `OFFSET_OUT_OF_RANGE` for a valid position in the new topic, and reset to its end | `ServedPositions` guessed from the offsets that the connection had once been served |
+| After `restore --topic`, a running member skipped 50 of 160 records, and kafkajs repeated all | The same guess, although a restored topic has the same records |
+
+**Fix.** This reverses [the earlier decision](../../decisions/offsets-of-a-recreated-topic.md). A topic with the name of a deleted one begins with a gap from 0 up to the highest end offset of
+its predecessors. Every old position is in that gap, and reads all new records. `ServedPositions` is deleted.
+
+The owner reports each partition's end offset with the deletion, before the name becomes free. The catalog keeps the highest beside the name, and passes it with the creation of each
+partition, also of a later extension. A repeated deletion finds no partition, so a group stores the highest end offset that it has ever deleted, and reports that.
+
+| Option | Why not |
+| --- | --- |
+| The start offset is the predecessor's end | A lagging position is then out of range, and the default reset skips all records |
+| Always the group's bound, as for leader epochs | One deleted topic of 10^12 offsets would shift every later recreation in its group |
+| An offset for each partition index | The successor can have more partitions, and the state would grow with them |
+| A bound for the names that the catalog forgets | Topics that never existed would begin with a gap |
+
+**What remains.** The catalog knows the last 10,000 deleted names. A topic that was deleted before `upgrade finish`, or whose deletion a recovery of the catalog has lost, leaves no offset. A restored or mirrored topic keeps the offsets of its source.
+
+**Cost.** End offset minus start offset no longer counts the records of such a topic, and Kafka's tools show the gap as lag until a group commits. A Java consumer continues without
+a truncation, where it was reset before. Format version 5 has five more components.
+
+**Tests.** `RecreatedTopicScenarioTest.offsetsRiseAcrossRestartsAndRepeatedDeletions`, the audit's `new-records`, and the cases `recreated_topics.reconnected_consumer_without_epochs`,
+`.return_to_partition_of_recreated_topic`, `.commands_across_first_gap`, `false_results.*_without_membership*` and `restored_groups`.
