@@ -166,8 +166,8 @@ def test_deleted_and_recreated_topic(cluster):
     wait_until("the consumer is a member", lambda: consumer.poll(0.1) or consumer.assignment(), 60)
 
     check_equal(restore_backup(cluster, "--topic auth")["number"], 2)
-    check_equal(second_producer.find_violations(), [])
-    check_restored_bounds(cluster, [(0, 10)] * 2)
+    check_equal(second_producer.find_violations(first_offset=100), [])
+    check_restored_bounds(cluster, [(0, 110)] * 2)
     cluster.run_command("topic delete auth --yes")
     restore_backup(cluster, "--number 1 --topic auth")
     check_equal(first_producer.find_violations(), [])

@@ -148,7 +148,9 @@ class RecordingProducer:
         pairs = itertools.pairwise([start_time, *times, time.monotonic()])
         return round(max(later - earlier for earlier, later in pairs), 1)
 
-    def find_violations(self, idle_timeout_seconds=30, allows_gaps=False, tls_settings=None):
+    def find_violations(
+        self, idle_timeout_seconds=30, allows_gaps=False, tls_settings=None, first_offset=0
+    ):
         """Reads the partitions, and returns what contradicts the acknowledgments."""
         unread, violations = dict(self.positions), []
         next_offsets, last_numbers, unfinished = {}, {}, set(self._partitions)
@@ -159,7 +161,7 @@ class RecordingProducer:
             if message.error():
                 unfinished.discard(partition)
                 continue
-            if offset != next_offsets.get(partition, 0) and not allows_gaps:
+            if offset != next_offsets.get(partition, first_offset) and not allows_gaps:
                 violations.append(f"gap before {partition}:{offset}")
             next_offsets[partition] = offset + 1
             if message.value().startswith(self._prefix):

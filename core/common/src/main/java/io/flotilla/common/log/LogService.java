@@ -62,8 +62,8 @@ public interface LogService extends PartitionService {
   /**
    * The bounds of a partition. {@code endOffset} is exclusive. Offsets are -1 after an error.
    *
-   * @param resumeGaps the gaps that a recovery, a restore or a promotion has left between the
-   *     bounds
+   * @param resumeGaps the gaps that a recovery, a restore, a promotion or a recreation has left
+   *     between the bounds
    */
   record Offsets(
       LogError error,

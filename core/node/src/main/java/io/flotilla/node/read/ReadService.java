@@ -16,6 +16,7 @@ import io.flotilla.node.data.PartitionRouter;
 import io.flotilla.node.data.SegmentReads;
 import io.flotilla.node.data.ServingGroup;
 import io.flotilla.partition.OwnedPartition;
+import io.flotilla.storage.segment.SegmentInfo;
 import io.flotilla.storage.segment.SegmentStore;
 import io.flotilla.transfer.SegmentTransfer;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -86,9 +87,27 @@ public final class ReadService {
 
   private static List<OffsetRange> listResumeGaps(OwnedPartition partition) {
     var bounds = new OffsetRange(partition.getStartOffset(), partition.getEndOffset());
-    return ResumeOffsets.endsAtResumeOffset(bounds)
-        ? partition.listGaps().stream().filter(ResumeOffsets::endsAtResumeOffset).toList()
-        : List.of();
+    // Only these checks take constant time.
+    if (!ResumeOffsets.endsAtResumeOffset(bounds) && !beginsWithGap(partition)) {
+      return List.of();
+    }
+    return partition.listGaps().stream()
+        .filter(
+            gap ->
+                gap.startOffset() == bounds.startOffset() || ResumeOffsets.endsAtResumeOffset(gap))
+        .toList();
+  }
+
+  /** A recreated topic does, up to the offsets of its predecessors. */
+  private static boolean beginsWithGap(OwnedPartition partition) {
+    long startOffset = partition.getStartOffset();
+    List<SegmentInfo> segments =
+        partition.getRemoteHistory().isEmpty()
+            ? partition.getClosedSegments()
+            : partition.getRemoteHistory().getFirst().segments();
+    return segments.isEmpty()
+        ? !partition.hasActiveRecordsBelow(startOffset + 1)
+        : segments.getFirst().id().baseOffset() > startOffset;
   }
 
   /** See {@link LogService#hasLocalHistory}. */
