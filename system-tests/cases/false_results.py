@@ -20,7 +20,7 @@ from harness.drivers import (
     start_python,
 )
 from harness.librdkafka import create_consumer
-from harness.promise import check_equal, mark_ci, mark_expected_failure
+from harness.promise import check_equal, mark_ci
 from harness.support import check_condition, wait_until
 
 

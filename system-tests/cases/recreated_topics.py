@@ -194,7 +194,7 @@ def test_return_to_partition_of_recreated_topic(cluster):
 
 @mark_ci
 def test_commands_across_first_gap(cluster):
-    """`read`, `consumer lag`, a backup and its restore get the records of a topic that begins with a gap."""
+    """`read`, `consumer lag`, a backup and its restore, on a topic that begins with a gap."""
 
     def read_lines():
         return [cluster.run_command(f"read auth:{index}").splitlines() for index in range(2)]
@@ -208,7 +208,7 @@ def test_commands_across_first_gap(cluster):
     check_equal(list(wire.append_values(cluster, 0, [b"new"])), [100])
     check_equal(read_lines(), [["new"], []])
     wire.create_consumer_group(cluster, "settlement", "auth", 2)
-    lags = cluster.require_admin("/v1/consumer-groups/settlement")["partitions"]
+    lags = cluster.require_admin("/v1/consumers/settlement")["lags"]
     check_equal([entry["lag"] for entry in lags], [1, 0])
     target = cluster.directory / "target"
     cluster.run_command(f"backup {target}")

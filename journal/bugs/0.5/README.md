@@ -48,3 +48,5 @@
 - [After a recovery, the cleaner caused a false log truncation](false-truncation-in-cleaned-log.md)
 - [`backup --follow` reported complete backups of a damaged target](follow-with-damaged-target.md)
 - [After DeleteRecords, a lookup by timestamp timed out on every retry](timestamp-lookup-after-deletion.md)
+- [Consumers skipped records of a recreated or restored topic](offsets-of-a-recreated-topic.md)
+- [Members skipped the first records of a recreated topic if they had rebalanced without it](rebalance-without-the-topic.md)

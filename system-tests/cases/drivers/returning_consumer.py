@@ -1,7 +1,7 @@
 """Arguments: BOOTSTRAP FIRST_PARTITIONS. Needs kafka-python 2.0.2.
 
 Reads one record of each of FIRST_PARTITIONS of auth, and gives up all but partition 0. After a line
-of standard input with an offset, it reads partition 1 from there for 5 s, and prints the record count.
+of standard input with an offset, it reads partition 1 from there for 5 s, and prints the count.
 """
 
 import sys
