@@ -21,6 +21,15 @@ public record AdminCall(String method, String path, byte[] body) {
    */
   public static final String TIME_HEADER = "flotilla-time-ms";
 
+  /** In a retry, the caller's own measure of the time since its first attempt. */
+  public static final String RETRY_HEADER = "flotilla-retry-ms";
+
+  /** Present in a failure whose request has changed nothing, and never will. */
+  public static final String NO_EFFECT_HEADER = "flotilla-no-effect";
+
+  /** In the health checks of a node that has joined a cluster. */
+  public static final String CLUSTER_ID_HEADER = "flotilla-cluster-id";
+
   public static AdminCall encodeRequest(AdminRequest request) {
     AdminRoute route = AdminRoutes.getRoute(request);
     return new AdminCall(

@@ -1,9 +1,12 @@
 package io.flotilla.server.admin;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.AdminResponse.Failure;
 import io.flotilla.catalog.admin.AdminResponse.FailureKind;
+import io.flotilla.common.log.ClusterView;
 import io.flotilla.kafka.network.ChannelSender;
 import io.flotilla.kafka.network.StallDetector;
 import io.netty.buffer.ByteBufUtil;
@@ -35,6 +38,8 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   private static final AttributeKey<Boolean> UNREAD_INPUT =
       AttributeKey.valueOf("admin-unread-input");
+  private static final AttributeKey<Map<String, Object>> EXTRA_HEADERS =
+      AttributeKey.valueOf("admin-extra-headers");
   private static final int LINGER_SECONDS = 5;
   private static final ChannelSender.PendingResponse HTTP_RESPONSE =
       new ChannelSender.PendingResponse((byte) 'H', () -> true, /* needsProbe= */ true);
@@ -85,7 +90,7 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
             executeRequest(
                 context,
                 parser.parseRequest(call, match, handler.type()),
-                getEarliestSendNanos(request));
+                createSender(context.channel(), request));
           } else {
             sendResponse(context, refusal);
           }
@@ -136,43 +141,45 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
                 });
   }
 
-  private void executeRequest(ChannelHandlerContext context, AdminRequest request, long sendNanos) {
+  private void executeRequest(
+      ChannelHandlerContext context, AdminRequest request, AdminSender sender) {
     // The response is encoded on this connection's event loop, to keep the node thread free.
     backend.executeRequest(
         request,
-        new ChannelSender(
-                context.channel(),
-                HTTP_RESPONSE,
-                stalls,
-                backend.getNodeThread(),
-                sendNanos,
-                /* timeoutMillis= */ 0)
-            .withAuthorization(context.channel().attr(AdminAccessHandler.AUTHORIZATION).get()),
+        sender,
         response -> {
+          if (response instanceof Failure && !sender.isAttempted()) {
+            context.channel().attr(EXTRA_HEADERS).set(Map.of(AdminCall.NO_EFFECT_HEADER, true));
+          }
           if (context.channel().isActive()) {
             context.executor().execute(() -> sendResponse(context, response));
           }
         });
   }
 
-  private long getEarliestSendNanos(FullHttpRequest request) {
-    long arrivalNanos = stalls.getEarliestArrivalNanos();
-    String text = request.headers().get(AdminCall.TIME_HEADER);
-    if (text == null) {
-      return arrivalNanos;
-    }
-    if (!text.matches("[0-9]{1,15}")) {
-      throw new IllegalArgumentException(
-          "the header %s must be milliseconds since the epoch, but is '%s'"
-              .formatted(AdminCall.TIME_HEADER, text));
-    }
-    long nowNanos = System.nanoTime();
-    long ageNanos =
-        TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis() - Long.parseLong(text));
-    return nowNanos - Math.max(ageNanos, nowNanos - arrivalNanos);
+  private AdminSender createSender(Channel channel, FullHttpRequest request) {
+    return new AdminSender(
+        request.headers(),
+        stalls.getEarliestArrivalNanos(),
+        sendNanos ->
+            new ChannelSender(
+                    channel,
+                    HTTP_RESPONSE,
+                    stalls,
+                    backend.getNodeThread(),
+                    sendNanos,
+                    /* timeoutMillis= */ 0)
+                .withAuthorization(channel.attr(AdminAccessHandler.AUTHORIZATION).get()));
   }
 
-  private static void sendHealth(ChannelHandlerContext context, String name, boolean value) {
+  private void sendHealth(ChannelHandlerContext context, String name, boolean value) {
+    ClusterView view = backend.findClusterView();
+    if (view != null && view.getClusterId() != 0) {
+      context
+          .channel()
+          .attr(EXTRA_HEADERS)
+          .set(Map.of(AdminCall.CLUSTER_ID_HEADER, Long.toHexString(view.getClusterId())));
+    }
     sendJson(
         context,
         value ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
@@ -216,10 +223,12 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
         .headers()
         .set(HttpHeaderNames.CONTENT_TYPE, document.contentType())
         .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:")
-        .set(AdminCall.TIME_HEADER, System.currentTimeMillis())
+        .set(AdminCall.TIME_HEADER, AdminSender.formatTime())
         .set("x-content-type-options", "nosniff")
         .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
         .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+    requireNonNullElse(context.channel().attr(EXTRA_HEADERS).get(), Map.<String, Object>of())
+        .forEach(response.headers()::set);
     context.writeAndFlush(response).addListener(_ -> closeChannel(context.channel()));
   }
 

@@ -21,13 +21,14 @@ final class AddressSelector {
   private static final long FIRST_PROBE_DELAY_MILLIS = 200;
   private static final long NEXT_PROBE_DELAY_MILLIS = 25;
 
-  private record ProbeResult(HostAndPort address, @Nullable String error) {}
+  private record ProbeResult(
+      HostAndPort address, @Nullable String clusterId, @Nullable String error) {}
 
-  private AddressSelector() {}
+  /** Of the first selected node. Another cluster can reuse the address of a node that has left. */
+  private @Nullable String clusterId;
 
   /** Returns the address that answers first. Earlier addresses are probed earlier. */
-  static HostAndPort selectAddress(List<HostAndPort> addresses)
-      throws IOException, InterruptedException {
+  HostAndPort selectAddress(List<HostAndPort> addresses) throws IOException, InterruptedException {
     BlockingQueue<ProbeResult> results = new LinkedBlockingQueue<>();
     List<String> errors = new ArrayList<>();
     int startedCount = 0;
@@ -42,10 +43,15 @@ final class AddressSelector {
         result = results.take();
       }
       if (result != null) {
-        if (result.error() == null) {
+        clusterId = clusterId == null ? result.clusterId() : clusterId;
+        boolean isForeign = result.clusterId() != null && !result.clusterId().equals(clusterId);
+        if (result.error() == null && !isForeign) {
           return result.address();
         }
-        errors.add(result.address() + ": " + result.error());
+        errors.add(
+            result.address()
+                + ": "
+                + (isForeign ? "it belongs to another cluster" : result.error()));
       }
     }
     throw new IOException(String.join("; ", errors));
@@ -53,12 +59,12 @@ final class AddressSelector {
 
   private static ProbeResult probeAddress(HostAndPort address) {
     try {
-      AdminHttp.checkHealth(address, AdminCall.LIVENESS_PATH, PROBE_TIMEOUT);
-      return new ProbeResult(address, null);
+      return new ProbeResult(
+          address, AdminHttp.checkHealth(address, AdminCall.LIVENESS_PATH, PROBE_TIMEOUT), null);
     } catch (UnknownHostException _) {
-      return new ProbeResult(address, "unknown host");
+      return new ProbeResult(address, null, "unknown host");
     } catch (IOException | IllegalArgumentException e) {
-      return new ProbeResult(address, String.valueOf(e.getMessage()));
+      return new ProbeResult(address, null, String.valueOf(e.getMessage()));
     }
   }
 }

@@ -46,6 +46,11 @@ public final class AdminConnection {
   /** Doubles with each abandoned request, so that nodes that are all slow still get to answer. */
   private long livenessCheckIntervalMillis;
 
+  private final AddressSelector selector = new AddressSelector();
+
+  /** Of the running request. */
+  private RetryTimer retryTimer = new RetryTimer();
+
   public AdminConnection(Collection<HostAndPort> addresses, Credentials credentials) {
     this.credentials = new AdminCredentials(credentials);
     this.addresses = new ArrayList<>(addresses);
@@ -55,6 +60,7 @@ public final class AdminConnection {
   public void discoverAddresses(AdminResponse.Status status) {
     for (AdminResponse.NodeStatus node : status.nodes()) {
       HostAndPort.parseAddress(node.adminAddress())
+          .filter(_ -> node.state() != AdminResponse.NodeState.RETIRED)
           .filter(address -> !addresses.contains(address))
           .ifPresent(addresses::add);
     }
@@ -109,6 +115,7 @@ public final class AdminConnection {
       throws InterruptedException {
     Deadline deadline = Deadline.createAfter(timeout);
     livenessCheckIntervalMillis = FIRST_LIVENESS_CHECK_MILLIS;
+    retryTimer = new RetryTimer();
     while (true) {
       String problem;
       boolean retriable;
@@ -151,7 +158,7 @@ public final class AdminConnection {
     do {
       HostAndPort address;
       try {
-        address = AddressSelector.selectAddress(candidates);
+        address = selector.selectAddress(candidates);
       } catch (IOException e) {
         if (bestFailure == null) {
           throw e;
@@ -177,9 +184,15 @@ public final class AdminConnection {
   private AdminResponse sendRequest(
       HostAndPort address, AdminRequest request, Class<? extends AdminResponse> responseType)
       throws InterruptedException {
+    if (hasRequestId(request)) {
+      retryTimer = new RetryTimer();
+    }
     try {
-      AdminResponse response =
-          decodeReply(waitForReply(address, AdminCall.encodeRequest(request)), responseType);
+      AdminHttp.Reply reply = waitForReply(address, AdminCall.encodeRequest(request));
+      if (reply.hasNoEffect()) {
+        retryTimer.discardLastAttempt();
+      }
+      AdminResponse response = decodeReply(reply, responseType);
       return response instanceof Failure failure
           ? ReleaseMismatch.explainFailure(address, failure)
           : response;
@@ -189,6 +202,14 @@ public final class AdminConnection {
           ? new Failure(FailureKind.UNAUTHENTICATED, address + ": " + refusal)
           : new Failure(FailureKind.UNAVAILABLE, address + ": " + e.getMessage());
     }
+  }
+
+  /** Returns whether the catalog recognizes a repetition, which then has no effect. */
+  private static boolean hasRequestId(AdminRequest request) {
+    return request instanceof AdminRequest.Init
+        || request instanceof AdminRequest.CreateTopics
+        || request instanceof AdminRequest.SubmitOperation
+        || request instanceof AdminRequest.RecoverGroup;
   }
 
   /** Init stays with one node for as long as it answers, because that node coordinates it. */
@@ -202,7 +223,8 @@ public final class AdminConnection {
   private AdminHttp.Reply waitForReply(HostAndPort address, AdminCall call)
       throws IOException, InterruptedException {
     var reply =
-        new FutureTask<>(() -> AdminHttp.sendCall(address, call, credentials, REPLY_TIMEOUT));
+        new FutureTask<>(
+            () -> AdminHttp.sendCall(address, call, credentials, REPLY_TIMEOUT, retryTimer));
     // Interrupting a virtual thread closes the socket that it waits for.
     Thread thread = Thread.startVirtualThread(reply);
     try {
@@ -224,7 +246,7 @@ public final class AdminConnection {
       } catch (ExecutionException e) {
         throw new IOException(e.getMessage(), e);
       } catch (TimeoutException e) {
-        if (!AddressSelector.selectAddress(probeOrder).equals(address) && !reply.isDone()) {
+        if (!selector.selectAddress(probeOrder).equals(address) && !reply.isDone()) {
           livenessCheckIntervalMillis *= 2;
           throw new IOException("stopped answering", e);
         }

@@ -17,22 +17,40 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdminHttp {
   /** An HTTP response. */
-  record Reply(int statusCode, byte[] body, @Nullable String nodeTime) {}
+  record Reply(
+      int statusCode,
+      byte[] body,
+      @Nullable String nodeTime,
+      @Nullable String clusterId,
+      boolean hasNoEffect) {}
 
   private AdminHttp() {}
 
-  /** Throws unless a GET of {@code path} returns status 200 within {@code timeout}. */
-  public static void checkHealth(HostAndPort address, String path, Duration timeout)
+  /**
+   * Throws unless a GET of {@code path} returns status 200 within {@code timeout}. Returns the ID
+   * of the node's cluster, if it names one.
+   */
+  public static @Nullable String checkHealth(HostAndPort address, String path, Duration timeout)
       throws IOException {
-    int statusCode =
-        sendCall(address, AdminCall.createGet(path), AdminCredentials.NONE, timeout).statusCode();
-    if (statusCode != HttpURLConnection.HTTP_OK) {
-      throw new IOException("HTTP status %d for %s".formatted(statusCode, path));
+    Reply reply = sendCall(address, AdminCall.createGet(path), AdminCredentials.NONE, timeout);
+    if (reply.statusCode() != HttpURLConnection.HTTP_OK) {
+      throw new IOException("HTTP status %d for %s".formatted(reply.statusCode(), path));
     }
+    return reply.clusterId();
   }
 
   static Reply sendCall(
       HostAndPort address, AdminCall call, AdminCredentials credentials, Duration timeout)
+      throws IOException {
+    return sendCall(address, call, credentials, timeout, new RetryTimer());
+  }
+
+  static Reply sendCall(
+      HostAndPort address,
+      AdminCall call,
+      AdminCredentials credentials,
+      Duration timeout,
+      RetryTimer retryTimer)
       throws IOException {
     var connection =
         (HttpURLConnection)
@@ -57,8 +75,13 @@ public final class AdminHttp {
         if (nodeTime != null) {
           connection.setRequestProperty(AdminCall.TIME_HEADER, nodeTime);
         }
+        retryTimer
+            .findAgeMillis()
+            .ifPresent(
+                age -> connection.setRequestProperty(AdminCall.RETRY_HEADER, Long.toString(age)));
         connection.setDoOutput(true);
         try (OutputStream output = connection.getOutputStream()) {
+          retryTimer.recordAttempt();
           output.write(call.body());
         }
       }
@@ -70,7 +93,9 @@ public final class AdminHttp {
         return new Reply(
             statusCode,
             input == null ? new byte[0] : input.readAllBytes(),
-            connection.getHeaderField(AdminCall.TIME_HEADER));
+            connection.getHeaderField(AdminCall.TIME_HEADER),
+            connection.getHeaderField(AdminCall.CLUSTER_ID_HEADER),
+            connection.getHeaderField(AdminCall.NO_EFFECT_HEADER) != null);
       }
     } finally {
       connection.disconnect();

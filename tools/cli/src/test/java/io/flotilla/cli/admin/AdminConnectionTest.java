@@ -34,6 +34,8 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class AdminConnectionTest {
@@ -41,6 +43,8 @@ class AdminConnectionTest {
 
   private final List<AutoCloseable> resources = new ArrayList<>();
   private final List<AdminRequest> receivedRequests = new CopyOnWriteArrayList<>();
+  private final List<Boolean> backdatedFlags = new CopyOnWriteArrayList<>();
+  private volatile boolean checksSender;
 
   @AfterEach
   void closeResources() throws Exception {
@@ -136,6 +140,24 @@ class AdminConnectionTest {
     assertThat(receivedRequests).hasSize(3).containsOnly(receivedRequests.getFirst());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void datesRetryBackOnlyToAttemptThatCanHaveTakenEffect(boolean isAttempted) throws Exception {
+    HostAndPort address =
+        startNode(
+            () ->
+                receivedRequests.size() < 2
+                    ? new Failure(FailureKind.UNAVAILABLE, "no leader")
+                    : SUBMITTED);
+    checksSender = isAttempted;
+
+    var _ =
+        new AdminConnection(List.of(address), Credentials.NONE)
+            .execute(new AdminRequest.ReinstateNodes(List.of(1)), Submitted.class);
+
+    assertThat(backdatedFlags).containsExactly(false, isAttempted);
+  }
+
   @Test
   void skipsNodeThatHasNotJoined() throws Exception {
     HostAndPort emptyNode = startNode(() -> new Failure(FailureKind.NOT_INITIALIZED, "run init"));
@@ -173,7 +195,12 @@ class AdminConnectionTest {
           public void executeRequest(
               AdminRequest request, RequestSender sender, Consumer<AdminResponse> callback) {
             receivedRequests.add(request);
-            callback.accept(responses.get());
+            backdatedFlags.add(sender.getQueuedNanos() > 1_600_000_000L);
+            if (checksSender) {
+              sender.checkWaiting(_ -> callback.accept(responses.get()));
+            } else {
+              callback.accept(responses.get());
+            }
           }
 
           @Override
