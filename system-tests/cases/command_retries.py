@@ -80,7 +80,8 @@ def test_documented_retry_at_node_with_slow_clock(cluster, skew_seconds):
     """The retry has the header that admin-api.md requires. Node 4's clock is behind."""
     if not cluster.is_control:
         node = cluster.get_node(4)
-        variables = [f"LD_PRELOAD={FAKETIME_LIBRARY}", f"FAKETIME=-{skew_seconds}", "NO_FAKE_STAT=1"]
+        variables = [f"LD_PRELOAD={FAKETIME_LIBRARY}", f"FAKETIME=-{skew_seconds}"]
+        variables += ["NO_FAKE_STAT=1"]
         variables += ["FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0"]
         node.launcher_command = ["env", *variables, *node.launcher_command]
     create_topic(cluster)

@@ -84,6 +84,12 @@ final class StaleStatus {
                         node,
                         getState(node.nodeId(), replicaCounts.get(node.nodeId())),
                         replicaCounts.get(node.nodeId())))
+            // A command for a copy would follow these addresses to the original.
+            .map(
+                node ->
+                    cluster.isUsableAddress(node.peerAddress())
+                        ? node
+                        : node.withoutClientAddresses())
             .toList(),
         describeGroups());
   }

@@ -277,6 +277,11 @@ public final class Cluster {
         : null;
   }
 
+  /** Returns false for an address of the cluster of which this one is, or can be, a copy. */
+  public boolean isUsableAddress(String peerAddress) {
+    return addresses.isUsable(peerAddress);
+  }
+
   private void applyTopology(Topology topology) {
     UUID key = topology.accessPolicy().decoyKey();
     routes.setClusterSecret(

@@ -68,6 +68,13 @@ class KafkajsErrorsTest {
     assertThat(callProduce(createRequest(1, producerEpoch))).containsExactly(Errors.NONE);
   }
 
+  @Test
+  void requestWithoutPartitionsDoesNotSucceed() throws IOException {
+    client.sendRequest(new ProduceRequestData().setAcks((short) -1), PRODUCE_VERSION);
+
+    assertThat(client.readUntilClosed()).isZero();
+  }
+
   /** kafka-python, Sarama and the Java client send the epoch -1. */
   @ParameterizedTest
   @CsvSource({

@@ -102,6 +102,11 @@ public sealed interface AdminResponse {
           running);
     }
 
+    public NodeStatus withoutClientAddresses() {
+      return new NodeStatus(
+          id, state, host, zone, peerAddress, "", "", replicaCount, release, running);
+    }
+
     public NodeStatus withRunning(@Nullable Boolean newRunning) {
       return new NodeStatus(
           id,

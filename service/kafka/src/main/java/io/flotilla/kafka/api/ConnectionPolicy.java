@@ -124,6 +124,14 @@ public final class ConnectionPolicy implements RedirectPolicy {
             () -> ClientProfile.isPlainKafkajsBatch(batch) || wasShownSingleLeader(request));
   }
 
+  /**
+   * kafkajs can take one node for another after a disconnection. It then sends requests without
+   * partitions, and reports their success as that of its calls.
+   */
+  public boolean canOmitAllRecords(Request request) {
+    return request.client().profile.needsSingleLeader(request);
+  }
+
   /** Selects the mode of a Fetch or ListOffsets request. */
   Mode selectMode(Request request) {
     ClientProfile profile = request.client().profile;

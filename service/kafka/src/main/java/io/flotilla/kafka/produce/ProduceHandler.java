@@ -59,6 +59,11 @@ public final class ProduceHandler implements ApiHandler {
     ProduceCodec.parseRequest(request.openBody(), operation);
     operation.selectMode(request);
     Connection connection = request.getConnection();
+    if (operation.appends.isEmpty() && request.client().policy.canOmitAllRecords(request)) {
+      // The response has no field for an error.
+      connection.closeAfterResponses();
+      return;
+    }
     connection.addPipelinedResponse(
         operation,
         frameBytes + (1 + operation.appends.size()) * OBJECT_OVERHEAD_BYTES,

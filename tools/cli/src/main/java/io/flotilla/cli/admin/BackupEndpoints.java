@@ -50,13 +50,15 @@ final class BackupEndpoints {
     var status = connection.execute(new AdminRequest.GetStatus(), AdminResponse.Status.class);
     connection.discoverAddresses(status);
 
-    List<String> upAddresses =
-        status.nodes().stream()
-            .filter(node -> node.state() == AdminResponse.NodeState.UP)
-            .map(AdminResponse.NodeStatus::kafkaAddress)
-            .toList();
-    return upAddresses.isEmpty()
-        ? status.nodes().stream().map(AdminResponse.NodeStatus::kafkaAddress).toList()
-        : upAddresses;
+    List<AdminResponse.NodeStatus> nodes =
+        status.nodes().stream().filter(node -> !node.kafkaAddress().isEmpty()).toList();
+    if (nodes.isEmpty()) {
+      throw new CommandException(
+          "the cluster is a copy whose catalog has no leader; run 'flotilla status --problems'");
+    }
+    List<AdminResponse.NodeStatus> upNodes =
+        nodes.stream().filter(node -> node.state() == AdminResponse.NodeState.UP).toList();
+    return (upNodes.isEmpty() ? nodes : upNodes)
+        .stream().map(AdminResponse.NodeStatus::kafkaAddress).toList();
   }
 }
