@@ -8,6 +8,7 @@ from harness.promise import check_equal, mark_ci, mark_expected_failure, mark_sl
 from harness.support import check_condition, poll_until
 
 CONTACT_LOSS_SECONDS = 5
+SETTING_DELAY_SECONDS = 3
 
 
 def initialize_cluster(cluster):
@@ -146,3 +147,36 @@ def test_two_snapshots_among_five_voters(cluster):
         cluster.nodes[node_id].change_boot_id()
     cluster.start_nodes([1, 2, 4, 5])
     check_no_loss(cluster, acknowledged, holder_id=3)
+
+
+def test_snapshot_from_before_setting_was_turned_off(cluster):
+    """The snapshot has auto_confirm_reboots on. In a control run, it follows the change."""
+    disk, snapshots = initialize_cluster(cluster), {}
+    for value in ("true", "false"):
+        cluster.run_command(f"config set auto_confirm_reboots {value}")
+        time.sleep(SETTING_DELAY_SECONDS)
+        snapshots[value] = disk.take_snapshot()
+    cluster.kill_nodes([3])
+    acknowledged = append_on_two_nodes(cluster)
+    reboot_from_snapshot(cluster, disk, snapshots["false" if cluster.is_control else "true"])
+    cluster.start_nodes([3])
+    check_no_loss(cluster, acknowledged)
+
+
+def test_wrong_confirmation_after_kill_at_commit(cluster):
+    """Node 1 leads, and is killed before its WAL has the commit, or 0.5 s later in a control run."""
+    disk = initialize_cluster(cluster)
+    while (leader_id := cluster.get_leader().node_id) != 1:
+        cluster.stop_nodes([leader_id])
+        cluster.add_nodes([leader_id])
+    snapshot = disk.take_snapshot()
+    cluster.kill_nodes([3])
+    append_on_two_nodes(cluster)
+    time.sleep(0.5 if cluster.is_control else 0)
+    reboot_from_snapshot(cluster, disk, snapshot)
+    cluster.start_nodes([3])
+    cluster.confirm_disk(2)
+    check_condition(wire.append_values(cluster, 0, [b"after-rollback"]), "The group is down")
+    cluster.start_nodes([1])
+    is_reported = bool(poll_until(lambda: cluster.count_problems("replica_diverged"), 20))
+    check_equal(f"{is_reported=}", "is_reported=True")

@@ -13,6 +13,7 @@ import io.flotilla.node.persistence.CommitRecorder;
 import io.flotilla.node.persistence.Manifest;
 import io.flotilla.node.persistence.SharedLog;
 import io.flotilla.node.persistence.TermHistory;
+import io.flotilla.node.persistence.VolatileCommit;
 import io.flotilla.node.persistence.WalRecord;
 import io.flotilla.node.rollback.LocalReplica;
 import io.flotilla.raft.Configuration;
@@ -59,6 +60,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
   private final Member member;
   private final RaftReplica raft;
   private final CommitRecorder commits;
+  private final VolatileCommit volatileCommit;
   private final ReserveAdmission admission;
 
   /** A learner must verify the copies that are older than this sequence of the store. */
@@ -114,6 +116,8 @@ public final class Replica implements ReplicatedLog, LocalReplica {
             new Output(),
             context.getNanoTime());
     raft.restoreCommitIndex(manifest.commitIndex());
+    volatileCommit = new VolatileCommit(context.getRuntime(), manifest);
+    volatileCommit.restoreCommitIndex(raft);
     commits = new CommitRecorder(context.getDiskMonitor(), log, manifest);
     admission =
         new ReserveAdmission(
@@ -434,6 +438,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
     frozen = true;
     stopLeading();
     raft.abandonReads();
+    volatileCommit.close();
     getGroup().close();
   }
 
@@ -512,6 +517,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
         commits.addTermEnd(appliedEntry);
       }
       appliedEntry = raft.getAppliedEntry();
+      volatileCommit.recordEntry(raft.getCommittedEntry());
       switch (entry.payload()) {
         case Payload.NoOp _ -> {}
         case Payload.Command command ->

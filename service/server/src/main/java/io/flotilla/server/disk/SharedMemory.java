@@ -28,7 +28,7 @@ public final class SharedMemory {
       return MappedFile.mapChannel(channel, sizeBytes, _ -> {});
     } catch (IOException e) {
       throw new IOException(
-          "A node needs a writable %s with 4 KiB of free space: path=%s cause=%s"
+          "A node needs a writable %s with 4 KiB of free space per replica: path=%s cause=%s"
               .formatted(DIRECTORY, path, e),
           e);
     }

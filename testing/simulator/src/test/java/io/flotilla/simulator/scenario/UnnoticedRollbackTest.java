@@ -5,8 +5,10 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.raft.Lifecycle;
+import io.flotilla.simulated.SimulatedMachine;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -115,6 +117,42 @@ final class UnnoticedRollbackTest {
     cluster.restartAfterPowerLoss(List.of(restored, follower));
 
     expectLeaderWithoutAppends();
+  }
+
+  @Test
+  void leaderThatIsKilledDirectlyAfterCommitExportsAppendThatGroupHasLost() {
+    overwriteLastCommitOfHolder(SimulatedMachine::crashProcess);
+
+    assertThat(hasExport(holder)).isTrue();
+  }
+
+  /** Expected failure: the holder's disk equals one with an append that never committed. */
+  @Test
+  void leaderThatLosesPowerDirectlyAfterCommitIsOverwritten() {
+    overwriteLastCommitOfHolder(SimulatedMachine::losePower);
+
+    ExpectedFailure.abortIfPromiseHeld(hasExport(holder));
+  }
+
+  /** The operator confirms a snapshot, so that the group continues without the holder's append. */
+  private void overwriteLastCommitOfHolder(Consumer<SimulatedMachine> fault) {
+    createCluster(3);
+    var snapshots = new MemorySnapshots(List.of(restored));
+    follower.getMachine().crashProcess();
+    client.appendBatches(1);
+    fault.accept(holder.getMachine());
+    snapshots.restoreNodes(cluster);
+    cluster.restartAfterPowerLoss(List.of(restored));
+    cluster.startNode(follower);
+    cluster.confirmDisks(List.of(restored));
+    cluster.waitForLeader(groupId);
+    cluster.startNode(holder);
+    cluster.runFor(ofSeconds(10));
+  }
+
+  private static boolean hasExport(SimulatedNode node) {
+    return node.getMachine().getDataDisk().listAllFiles().stream()
+        .anyMatch(path -> path.matches("diverged/group-1-.*[.]log"));
   }
 
   private void createCluster(int nodeCount) {
