@@ -46,5 +46,5 @@ sends the same messages. A reboot of the only voter, its confirmation and an app
 
 **Tests.** `OldDiskCombinationTest` takes 1 to 5 voters through two changes of membership, and starts about 92,000 permitted combinations of restored, stale and absent disks, in 47 s on 4 CPUs.
 `earlier_memberships.*`, `block_snapshots.two_snapshots_among_five_voters`, `reboots.reboot_of_only_voter`, `.reboot_beside_dead_fifth_voter` and `.lost_disk_during_replacement` run on real processes.
-`StartupTest.copyOfFormerOnlyVoterIsNotVerifiedByRemovedVoter`, `DiskEvidenceTest.snapshotFromBeforeSettingWasTurnedOffDoesNotVote` and `LocalRebootIT` cover the rest.
+`block_snapshots.snapshot_from_before_setting_was_turned_off`, `StartupTest.copyOfFormerOnlyVoterIsNotVerifiedByRemovedVoter`, `DiskEvidenceTest.snapshotFromBeforeSettingWasTurnedOffDoesNotVote` and `LocalRebootIT` cover the rest.
 The simulator now uses the factors 1 to 5, rolls back two of five voters, and starts retired machines, erased or stale.
