@@ -164,7 +164,7 @@ def test_snapshot_from_before_setting_was_turned_off(cluster):
 
 
 def test_wrong_confirmation_after_kill_at_commit(cluster):
-    """Node 1 leads, and is killed before its WAL has the commit, or 0.5 s later in a control run."""
+    """The leader is killed before its WAL has the commit, or 0.5 s later in a control run."""
     disk = initialize_cluster(cluster)
     while (leader_id := cluster.get_leader().node_id) != 1:
         cluster.stop_nodes([leader_id])

@@ -53,3 +53,4 @@
 - [A command continued in another cluster](commands-in-another-cluster.md)
 - [kafkajs reported success for requests without records (partly open)](empty-requests-of-kafkajs.md)
 - [The retry of an admin change undid a later one](retries-of-admin-changes.md)
+- [A leader that was killed at a commit was overwritten without an export](commit-lost-by-a-kill.md)
