@@ -33,6 +33,8 @@ final class OffsetMirror {
   /** Unchanged offsets are written again, so that those of an idle consumer do not expire. */
   private static final long RENEWAL_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  private static final long OFFSETS_TOPIC_RETRY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   /**
    * The offsets to write for one group.
    *
@@ -57,6 +59,7 @@ final class OffsetMirror {
   /** The groups that can have mirrored offsets. Null until the target has listed its own. */
   private @Nullable Set<String> knownIds;
 
+  private long offsetsTopicRetryNanos = System.nanoTime();
   private long renewedAtNanos = System.nanoTime();
   private final CompletionTime completionTime = new CompletionTime();
   private volatile int groupCount;
@@ -82,7 +85,7 @@ final class OffsetMirror {
   /** Returns whether the target has all offsets that the source had at the first call, or later. */
   boolean mirrorOffsets(SourceConnection connection, Collection<MirroredPartition> partitions)
       throws IOException, InterruptedException {
-    SourceView view = source.readView(connection, Set.of(OffsetsTopic.NAME));
+    SourceView view = readView(connection);
     long startNanos = view.getStartNanos();
     if (knownIds == null) {
       var _ =
@@ -126,6 +129,19 @@ final class OffsetMirror {
     }
     renewedAtNanos = renewing ? startNanos : renewedAtNanos;
     return checkPermissions(listing, partitions) && recordCompletion(listing, startNanos);
+  }
+
+  /** The source logs each denial, so a hidden offsets topic is requested seldom. */
+  private SourceView readView(SourceConnection connection)
+      throws IOException, InterruptedException {
+    if (System.nanoTime() - offsetsTopicRetryNanos < 0) {
+      return source.readBrokers(connection);
+    }
+    SourceView view = source.readView(connection, Set.of(OffsetsTopic.NAME));
+    if (view.findOffsetsTopic() == null && view.isComplete()) {
+      offsetsTopicRetryNanos = System.nanoTime() + OFFSETS_TOPIC_RETRY_NANOS;
+    }
+    return view;
   }
 
   private boolean recordCompletion(SourceGroups.Listing listing, long startNanos) {

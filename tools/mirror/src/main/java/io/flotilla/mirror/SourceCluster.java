@@ -88,6 +88,18 @@ public final class SourceCluster {
    */
   SourceView readView(SourceConnection connection, Set<String> names)
       throws IOException, InterruptedException {
+    return askAllNodes(connection, createRequest(names));
+  }
+
+  /** Like {@link #readView}, without any topic. */
+  SourceView readBrokers(SourceConnection connection) throws IOException, InterruptedException {
+    return askAllNodes(
+        connection,
+        MetadataRequest.Builder.forTopicNames(List.of(), /* allowAutoTopicCreation= */ false));
+  }
+
+  private SourceView askAllNodes(SourceConnection connection, MetadataRequest.Builder request)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     Map<SourceNode, MetadataResponse> answers = new HashMap<>();
     Map<SourceNode, Exception> failures = new HashMap<>();
@@ -114,8 +126,7 @@ public final class SourceCluster {
           };
       addReplies.accept(
           connection.callNodes(
-              askedNodes.stream()
-                  .collect(Collectors.toMap(Function.identity(), _ -> createRequest(names))),
+              askedNodes.stream().collect(Collectors.toMap(Function.identity(), _ -> request)),
               replies -> {
                 addReplies.accept(replies);
                 return !answers.isEmpty()
