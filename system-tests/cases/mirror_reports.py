@@ -259,6 +259,7 @@ def test_failed_topics_beside_others(cluster):
     time.sleep(5)
     write_records(kafka, "auth", 100)
     poll_until(lambda: cluster.count_records("auth") == 100, 20)
+    check_equal(cluster.count_records("auth"), 100)
     check_copy(kafka, cluster, "auth")
     poll_until(lambda: len(read_report(cluster)["failed_topics"]) == 2, 20)
     report = read_report(cluster)

@@ -11,3 +11,6 @@
 **Cost.** Such a batch is fetched and decompressed once per part. The formats before Kafka 0.11 are still decoded whole.
 
 **Tests.** `BatchConverterTest`, and `negative_timestamp_in_divided_batch` and `batches_larger_than_heap` of `cases/mirror_reports.py`.
+
+A model-made test of the fix found a cleaned batch whose large record exceeded the limit under Kafka's Snappy encoder. A cleaned batch that begins and ends with a record now keeps its bytes (`cases/mirror_false_failures.py`).
+The [times](mirror-outdated-source-node.md) of the conversion are within 7% of those of 0.4.

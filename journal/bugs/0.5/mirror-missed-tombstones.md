@@ -24,3 +24,5 @@ It now reads the uncopied records first, because a value that exists afterwards 
 stem from mirrored transactions. A mirror that finds a deleted key cannot repair the copy, because no offset is free for a tombstone.
 
 **Tests.** `tombstone_removed_between_runs` of `cases/mirror_compaction.py`, and `CompactedSourceTest`.
+
+A model-made test of the fix paused one mirror while a second copied the tombstone, and the first then failed the topic. A failure now counts only if the target still ends where the cursor does (`cases/mirror_false_failures.py`).

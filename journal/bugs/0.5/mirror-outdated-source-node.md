@@ -21,3 +21,14 @@ End offsets come from the leader, in its epoch. The cluster ID of the first answ
 A deposed leader can hide lag until the next round.
 
 **Tests.** `cases/mirror_stale_sources.py` and `SourceViewTest`.
+
+**Broken by the first version,** as a model-made test showed: nodes of 0.4 and 0.5 mark the same limits differently, so no topic was copied during the source's upgrade. Equal values now agree.
+The case is in `cases/mirror_false_failures.py`.
+
+**Times** of `--once` from one Kafka broker, three alternating runs on 3 shared cores:
+
+| Input | 0.4 | 0.5 |
+| --- | --- | --- |
+| One record | 0.42 to 0.52 s | 0.48 to 0.54 s |
+| 303 MB in 12 partitions | 2.4 to 2.7 s | 2.7 to 2.9 s |
+| A million records with `LogAppendTime`, all encoded again | 2.8 to 2.9 s | 2.9 to 3.1 s |

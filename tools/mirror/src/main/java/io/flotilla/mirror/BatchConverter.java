@@ -53,6 +53,7 @@ final class BatchConverter {
   /** The parts of a divided batch can be far larger than the whole, which compresses better. */
   private final long maxEncodedBytes;
 
+  private final boolean keepsEarlierRecords;
   private long encodedBytes;
   private long endOffset;
 
@@ -64,7 +65,8 @@ final class BatchConverter {
    */
   record Result(List<byte[]> batches, long endOffset, List<OffsetRange> gaps) {}
 
-  private BatchConverter(long minOffset, long maxEncodedBytes) {
+  private BatchConverter(long minOffset, long maxEncodedBytes, boolean keepsEarlierRecords) {
+    this.keepsEarlierRecords = keepsEarlierRecords;
     endOffset = minOffset;
     this.maxEncodedBytes = maxEncodedBytes;
   }
@@ -74,8 +76,21 @@ final class BatchConverter {
    * KafkaException} for bad ones.
    */
   static Result convertBatches(FetchResponseData.PartitionData data, long minOffset) {
+    return convertBatches(data, minOffset, /* keepsEarlierRecords= */ false);
+  }
+
+  /** For a comparison instead of an import: the first batch can begin below {@code minOffset}. */
+  static Result convertWholeBatches(FetchResponseData.PartitionData data, long minOffset) {
+    return convertBatches(data, minOffset, /* keepsEarlierRecords= */ true);
+  }
+
+  private static Result convertBatches(
+      FetchResponseData.PartitionData data, long minOffset, boolean keepsEarlierRecords) {
     var converter =
-        new BatchConverter(minOffset, MAX_GROWTH_FACTOR * (long) FetchResponse.recordsSize(data));
+        new BatchConverter(
+            minOffset,
+            MAX_GROWTH_FACTOR * (long) FetchResponse.recordsSize(data),
+            keepsEarlierRecords);
     converter.laterAborts.addAll(requireNonNullElse(data.abortedTransactions(), List.of()));
     for (MutableRecordBatch batch : ((MemoryRecords) FetchResponse.recordsOrFail(data)).batches()) {
       batch.ensureValid();
@@ -106,16 +121,7 @@ final class BatchConverter {
 
   /** Returns false if the result is full before the end of {@code batch}. */
   private boolean addBatch(MutableRecordBatch batch) {
-    if (batch instanceof DefaultRecordBatch current
-        && current.baseOffset() >= endOffset
-        && current.countOrNull() == current.nextOffset() - current.baseOffset()
-        && current.timestampType() == TimestampType.CREATE_TIME
-        && current.sizeInBytes() <= RecordBatches.MAX_BATCH_BYTES) {
-      byte[] bytes = new byte[current.sizeInBytes()];
-      current.writeTo(ByteBuffer.wrap(bytes));
-      RecordBatches.clearFlagsAndProducer(bytes);
-      batches.add(bytes);
-      coverOffsets(current.baseOffset(), current.nextOffset());
+    if (batch instanceof DefaultRecordBatch current && tryCopyBatch(current)) {
       return true;
     }
     try (var records = new RecordStream(batch)) {
@@ -134,6 +140,49 @@ final class BatchConverter {
     }
     coverOffsets(batch.nextOffset(), batch.nextOffset());
     return true;
+  }
+
+  /** Another encoder can compress the same records worse, and so exceed the size limit. */
+  private boolean tryCopyBatch(DefaultRecordBatch batch) {
+    if ((batch.baseOffset() < endOffset && !keepsEarlierRecords)
+        || batch.timestampType() != TimestampType.CREATE_TIME
+        || batch.sizeInBytes() > RecordBatches.MAX_BATCH_BYTES) {
+      return false;
+    }
+    List<OffsetRange> ranges = listRecordRanges(batch);
+    if (ranges.isEmpty()
+        || ranges.getFirst().startOffset() != batch.baseOffset()
+        || ranges.getLast().endOffset() != batch.nextOffset()) {
+      return false;
+    }
+    byte[] bytes = new byte[batch.sizeInBytes()];
+    batch.writeTo(ByteBuffer.wrap(bytes));
+    RecordBatches.clearFlagsAndProducer(bytes);
+    batches.add(bytes);
+    ranges.forEach(range -> coverOffsets(range.startOffset(), range.endOffset()));
+    return true;
+  }
+
+  private static List<OffsetRange> listRecordRanges(DefaultRecordBatch batch) {
+    if (batch.countOrNull() == batch.nextOffset() - batch.baseOffset()) {
+      return List.of(new OffsetRange(batch.baseOffset(), batch.nextOffset()));
+    }
+    List<OffsetRange> ranges = new ArrayList<>();
+    try (var records = new RecordStream(batch)) {
+      while (records.readNext()) {
+        addRange(ranges, records.getOffset(), records.getOffset() + 1);
+      }
+    } catch (IOException e) {
+      throw RecordStream.createInvalidBatch(batch, e);
+    }
+    return ranges;
+  }
+
+  private static void addRange(List<OffsetRange> ranges, long startOffset, long endOffset) {
+    boolean continuesLast = !ranges.isEmpty() && ranges.getLast().endOffset() == startOffset;
+    ranges.add(
+        new OffsetRange(
+            continuesLast ? ranges.removeLast().startOffset() : startOffset, endOffset));
   }
 
   /**
@@ -213,9 +262,7 @@ final class BatchConverter {
   /** The source has a record or a marker at each of these offsets. */
   private void coverOffsets(long startOffset, long newEndOffset) {
     if (startOffset > endOffset) {
-      boolean continuesGap = !gaps.isEmpty() && gaps.getLast().endOffset() == endOffset;
-      gaps.add(
-          new OffsetRange(continuesGap ? gaps.removeLast().startOffset() : endOffset, startOffset));
+      addRange(gaps, /* startOffset= */ endOffset, /* endOffset= */ startOffset);
     }
     endOffset = Math.max(endOffset, newEndOffset);
   }

@@ -198,7 +198,7 @@ final class KeyComparison {
       RecordStream.summarizeRecords(
           chunk.batches(),
           record -> {
-            if (record.hasKey()) {
+            if (record.hasKey() && record.offset() >= startOffset) {
               keyListener.accept(record);
             }
           });

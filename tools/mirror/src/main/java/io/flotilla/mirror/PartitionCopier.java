@@ -262,7 +262,8 @@ final class PartitionCopier {
 
   /**
    * Returns false after closing the cursor. A deposed leader lacks records too, so a failure stops
-   * the topic only if all nodes of the source then confirm the cursor's leader.
+   * the topic only if all nodes of the source then confirm the cursor's leader, and no other mirror
+   * has copied what this one has missed.
    */
   private boolean tryCursorStep(PartitionCursor cursor, CursorStep step)
       throws IOException, InterruptedException {
@@ -272,6 +273,11 @@ final class PartitionCopier {
       return true;
     } catch (MirrorException failure) {
       closeCursor(cursor);
+      int partitionId = partition.getPartitionId();
+      if (target.readEndOffsets(List.of(partitionId)).getOrDefault(partitionId, -1L)
+          != cursor.getEndOffset()) {
+        return false;
+      }
       try (SourceConnection connection = source.openConnection()) {
         SourceView view =
             source.readView(connection, Set.of(partition.getSourcePartition().topic()));

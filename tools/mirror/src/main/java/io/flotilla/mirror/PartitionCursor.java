@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.requests.FetchRequest;
@@ -74,6 +75,10 @@ final class PartitionCursor {
     return leader;
   }
 
+  long getEndOffset() {
+    return endOffset;
+  }
+
   /** Returns whether a fetch has succeeded. */
   boolean hasFetched() {
     return readableEndOffset >= 0;
@@ -130,14 +135,17 @@ final class PartitionCursor {
     RecordStream.Summary tail = uncheckedTail;
     if (tail != null) {
       if (tail.offset() < sourceStartOffset
-          || (tail.offset() == fetchOffset && checkTail(tail, convertBatches(data, fetchOffset)))) {
+          || (tail.offset() == fetchOffset
+              && checkTail(
+                  tail, convertBatches(BatchConverter::convertWholeBatches, data, fetchOffset)))) {
         uncheckedTail = null;
       } else {
         return List.of();
       }
     }
     long minOffset = Math.max(endOffset, firstOffset);
-    BatchConverter.Result converted = convertBatches(data, minOffset);
+    BatchConverter.Result converted =
+        convertBatches(BatchConverter::convertBatches, data, minOffset);
     if (!converted.gaps().isEmpty() || (overtaken && partition.isCompacted())) {
       partition.requireEndOffset(readableEndOffset);
     }
@@ -179,7 +187,8 @@ final class PartitionCursor {
         new KeyComparison(
             offset -> {
               FetchResponseData.PartitionData data = source.fetchBatches(offset);
-              BatchConverter.Result converted = convertBatches(data, offset);
+              BatchConverter.Result converted =
+                  convertBatches(BatchConverter::convertWholeBatches, data, offset);
               return new KeyComparison.Chunk(
                   converted.batches(),
                   converted.endOffset(),
@@ -229,7 +238,9 @@ final class PartitionCursor {
         record -> {
           // The target's cleaner can have removed later records.
           if (record.offset() == tail.offset()
-              || (record.offset() < endOffset && !partition.isCompacted())) {
+              || (record.offset() > tail.offset()
+                  && record.offset() < endOffset
+                  && !partition.isCompacted())) {
             records.add(record);
           }
         });
@@ -280,9 +291,11 @@ final class PartitionCursor {
   }
 
   private BatchConverter.Result convertBatches(
-      FetchResponseData.PartitionData data, long minOffset) {
+      BiFunction<FetchResponseData.PartitionData, Long, BatchConverter.Result> converter,
+      FetchResponseData.PartitionData data,
+      long minOffset) {
     try {
-      return BatchConverter.convertBatches(data, minOffset);
+      return converter.apply(data, minOffset);
     } catch (KafkaException e) {
       throw new MirrorException(
           "cannot mirror partition %s from offset %d: %s"

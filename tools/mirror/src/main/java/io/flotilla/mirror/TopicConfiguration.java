@@ -80,7 +80,13 @@ record TopicConfiguration(
    * can have different defaults, of which it takes those that delete the least.
    */
   static @Nullable TopicConfiguration findAgreement(List<TopicConfiguration> answers) {
-    if (answers.stream().map(TopicConfiguration::overrides).distinct().count() > 1) {
+    // Releases differ in which of equal values they report as the topic's own.
+    if (answers.stream()
+                .map(answer -> List.of(answer.retention, answer.settings))
+                .distinct()
+                .count()
+            > 1
+        && answers.stream().map(TopicConfiguration::overrides).distinct().count() > 1) {
       return null;
     }
     TopicConfiguration first =

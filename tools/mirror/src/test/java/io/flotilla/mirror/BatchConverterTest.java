@@ -58,6 +58,22 @@ final class BatchConverterTest {
   }
 
   @Test
+  void cleanedBatchKeepsItsBytes() {
+    Compression codec = Compression.gzip().level(1).build();
+    var data =
+        new SourceLog()
+            .addBatch(codec, TimestampType.CREATE_TIME, -1, new byte[10_000], 3, 5, 6, 9)
+            .createResponse();
+
+    for (var result :
+        List.of(
+            BatchConverter.convertBatches(data, 3), BatchConverter.convertWholeBatches(data, 4))) {
+      assertThat(result.batches().getFirst()).hasSize(data.records().sizeInBytes());
+      assertThat(result.gaps()).containsExactly(new OffsetRange(4, 5), new OffsetRange(7, 9));
+    }
+  }
+
+  @Test
   void appendTimeBecomesTimestampOfEachRecord() {
     SourceLog log =
         new SourceLog().addBatch(Compression.NONE, TimestampType.LOG_APPEND_TIME, -1, null, 0, 1);

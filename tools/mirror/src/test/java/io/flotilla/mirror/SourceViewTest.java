@@ -69,6 +69,8 @@ final class SourceViewTest {
     assertThat(TopicConfiguration.findAgreement(List.of(brief, small)).retention())
         .isEqualTo(new Retention(2, Retention.UNLIMITED));
     assertThat(TopicConfiguration.findAgreement(List.of(brief, changed))).isNull();
+    assertThat(TopicConfiguration.findAgreement(List.of(small, changed)).retention())
+        .isEqualTo(small.retention());
   }
 
   private SourceView createView(MetadataResponse current) {
