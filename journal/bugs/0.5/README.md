@@ -54,3 +54,8 @@
 - [kafkajs reported success for requests without records (partly open)](empty-requests-of-kafkajs.md)
 - [The retry of an admin change undid a later one](retries-of-admin-changes.md)
 - [A leader that was killed at a commit was overwritten without an export](commit-lost-by-a-kill.md)
+- [A deposed leader answered a Fetch with `min_bytes=0` as if there were no new records](empty-fetch-of-deposed-leader.md)
+- [Many topics in many groups caused endless elections](groups-times-topics.md)
+- [With many long topic names, `topic list` or a new node stopped the catalog's members](long-topic-names.md)
+- [One batch of 1 MB for many consumers exhausted a heap, or collapsed the leader's reads](poll-memory.md)
+- [Small segments were not limited by the heap](small-segments.md)

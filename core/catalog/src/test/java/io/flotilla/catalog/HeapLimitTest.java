@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.log.TopicService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +35,33 @@ class HeapLimitTest {
 
     cluster.execute(
         new AdminRequest.CreateTopics("c", List.of("u"), 1500), AdminResponse.TopicList.class);
+  }
+
+  @Test
+  void longNamesAndSettingsCountUntilTheirTopicIsDeleted() {
+    String name = "u".repeat(249);
+    assertRefused(new AdminRequest.CreateTopics("a", List.of(name), 1500), "text_bytes=217");
+    cluster.execute(
+        new AdminRequest.CreateTopics("b", List.of(name), 1490), AdminResponse.TopicList.class);
+    assertRefused(new AdminRequest.CreateTopics("c", List.of("v"), 10), "limit=8");
+
+    Map<String, String> settings =
+        Map.of("leader.replication.throttled.replicas", "0:1,".repeat(1000) + "0:1");
+    assertThat(changeTopic(name, new TopicChange.SetRetention(null, null, settings, List.of())))
+        .contains("text_bytes=4048");
+
+    assertThat(changeTopic(name, new TopicChange.Delete())).isEmpty();
+    cluster.runFor(Duration.ofSeconds(5));
+    assertRefused(new AdminRequest.CreateTopics("d", List.of("v"), 1501), "limit=1500");
+  }
+
+  private String changeTopic(String name, TopicChange.Action action) {
+    var change = new TopicChange(name, /* topicId= */ null, action);
+    return cluster
+        .<List<TopicChange.Result>>waitForResult(
+            callback -> cluster.getAdminClient().changeTopics(List.of(change), false, callback))
+        .getFirst()
+        .message();
   }
 
   @Test

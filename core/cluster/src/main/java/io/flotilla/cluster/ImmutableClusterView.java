@@ -31,7 +31,8 @@ final class ImmutableClusterView implements ClusterView {
       long version,
       Map<String, Topic> byName,
       Map<String, Topic> unpublishedByName,
-      Map<UUID, Topic> byId) {
+      Map<UUID, Topic> byId,
+      int firstPartitionIdLimit) {
     static TopicIndex create(Topology topology) {
       Map<String, Topic> byName = LinkedHashMap.newLinkedHashMap(topology.topics().size());
       Map<String, Topic> unpublishedByName = new LinkedHashMap<>();
@@ -44,7 +45,8 @@ final class ImmutableClusterView implements ClusterView {
           topology.topicsVersion(),
           Collections.unmodifiableMap(byName),
           Collections.unmodifiableMap(unpublishedByName),
-          byId);
+          byId,
+          ClusterView.computeFirstPartitionIdLimit(byName.values()));
     }
   }
 
@@ -184,6 +186,11 @@ final class ImmutableClusterView implements ClusterView {
   @Override
   public Map<String, Topic> getTopics() {
     return topics.byName;
+  }
+
+  @Override
+  public int getFirstPartitionIdLimit() {
+    return topics.firstPartitionIdLimit;
   }
 
   @Override

@@ -19,8 +19,6 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The route with the highest known epoch of each partition. Confined to the node thread. */
@@ -36,6 +34,7 @@ public final class RouteTable {
 
   private RouteArray routes = RouteArray.EMPTY;
   private long digest;
+  private int highestLeaderEpoch = -1;
   private Topology topology = Topologies.EMPTY;
   private IntSet excludedNodeIds = IntSet.of();
   private IntSet hiddenNodeIds = IntSet.of();
@@ -50,14 +49,9 @@ public final class RouteTable {
     return routes.findRoute(partitionId);
   }
 
-  /** Scans the whole table, deleted partitions included. Returns -1 if it is empty. */
+  /** Includes deleted partitions. Returns -1 if the table is empty. */
   public int getHighestLeaderEpoch() {
-    return IntStream.range(0, getIdLimit())
-        .mapToObj(this::findRoute)
-        .flatMap(Stream::ofNullable)
-        .mapToInt(Route::leaderEpoch)
-        .max()
-        .orElse(-1);
+    return highestLeaderEpoch;
   }
 
   /** Takes each of {@code candidates} whose epoch is higher than the known one. */
@@ -74,6 +68,7 @@ public final class RouteTable {
               : findRoute(route.partitionId());
       if (previous == null || route.leaderEpoch() > previous.leaderEpoch()) {
         changes.put(route.partitionId(), route);
+        highestLeaderEpoch = Math.max(highestLeaderEpoch, route.leaderEpoch());
         countRoute(route, 1);
         countRoute(previous, -1);
         digest += hashRoute(route) - (previous == null ? 0 : hashRoute(previous));

@@ -9,7 +9,12 @@ import io.flotilla.common.runtime.Lane;
 import io.flotilla.common.runtime.Transport;
 import io.flotilla.simulated.Simulation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,20 +27,56 @@ class OversizedFrameTest {
       Endpoint.create("test", Lane.BULK, Request.class, Response.class);
 
   private final Simulation simulation = new Simulation(1);
+  private final List<Response> responses = new ArrayList<>();
+  private final Messenger caller = startNode(1);
+  private final Messenger server = startNode(2);
+
+  @BeforeEach
+  void serveEndpoint() {
+    server.serveDiscovery(
+        ENDPOINT,
+        (_, request, responder) ->
+            responder.accept(new Response(createBytes(request.responseBytes()))));
+  }
+
+  @Test
+  void nodeOutsideTheClusterGetsOversizedResponseInParts() {
+    caller.setClusterId(Messenger.NO_CLUSTER);
+    startCall(1, Transport.MAX_FRAME_BYTES);
+    waitForResponses(1);
+
+    assertThat(Arrays.equals(responses.getFirst().padding, createBytes(Transport.MAX_FRAME_BYTES)))
+        .isTrue();
+  }
 
   @ParameterizedTest(name = "requestBytes={0} responseBytes={1}")
   @CsvSource({Transport.MAX_FRAME_BYTES + ", 1", "1, " + Transport.MAX_FRAME_BYTES})
-  void oversizedFrameFailsOnlyItsCallBeforeTheTimeout(int requestBytes, int responseBytes) {
-    Messenger caller = startNode(1);
-    startNode(2)
-        .serve(
-            ENDPOINT,
-            (_, request, responder) ->
-                responder.accept(new Response(new byte[request.responseBytes()])));
-    caller.setAddress(2, TestCluster.getAddress(2));
+  void thirdOversizedFrameFailsOnlyItsCallBeforeTheTimeout(int requestBytes, int responseBytes) {
+    for (int i = 0; i < 3; i++) {
+      startCall(requestBytes, responseBytes);
+    }
+    waitForResponses(3);
+    assertThat(responses.stream().filter(Objects::isNull).count()).isOne();
 
-    assertThat(callPeer(caller, new Request(new byte[requestBytes], responseBytes))).isNull();
-    assertThat(callPeer(caller, new Request(new byte[1], 1)).padding()).hasSize(1);
+    responses.clear();
+    startCall(requestBytes, responseBytes);
+    waitForResponses(1);
+    assertThat(responses.getFirst().padding.length).isEqualTo(responseBytes);
+  }
+
+  @Test
+  void oversizedRequestOfAnotherClusterIsRefused() {
+    caller.setClusterId(2);
+    startCall(Transport.MAX_FRAME_BYTES, 1);
+    waitForResponses(1);
+
+    assertThat(responses).containsOnlyNulls();
+  }
+
+  private static byte[] createBytes(int sizeBytes) {
+    byte[] bytes = new byte[sizeBytes];
+    new SplittableRandom(sizeBytes).nextBytes(bytes);
+    return bytes;
   }
 
   private Messenger startNode(int nodeId) {
@@ -46,10 +87,13 @@ class OversizedFrameTest {
     return messenger;
   }
 
-  private Response callPeer(Messenger caller, Request request) {
-    List<Response> responses = new ArrayList<>();
-    caller.call(2, ENDPOINT, request, SECONDS.toNanos(60), responses::add);
-    simulation.runUntil(() -> !responses.isEmpty(), SECONDS.toNanos(1));
-    return responses.getFirst();
+  private void startCall(int requestBytes, int responseBytes) {
+    var request = new Request(new byte[requestBytes], responseBytes);
+    caller.callAddress(
+        TestCluster.getAddress(2), ENDPOINT, request, SECONDS.toNanos(60), responses::add);
+  }
+
+  private void waitForResponses(int expectedCount) {
+    simulation.runUntil(() -> responses.size() == expectedCount, SECONDS.toNanos(10));
   }
 }

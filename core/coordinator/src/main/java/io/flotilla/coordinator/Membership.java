@@ -233,10 +233,7 @@ final class Membership {
 
   /** Partition IDs only rise, so an outdated view can only make a topic seem newer. */
   private int computePartitionIdLimit() {
-    return context.clusterViews().get().getTopics().values().stream()
-        .mapToInt(topic -> topic.partitionIds()[0] + 1)
-        .max()
-        .orElse(0);
+    return context.clusterViews().get().getFirstPartitionIdLimit();
   }
 
   GroupError leaveGroup(MemberIdentity identity) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
+import io.flotilla.common.log.PollMemory;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -18,7 +19,8 @@ import java.util.function.Consumer;
 final class InMemoryReader implements LogReader {
   private record Position(long offset, int maxBytes, int expectedLeaderEpoch) {}
 
-  private record Poll(int minBytes, int maxBytes, Consumer<List<PartitionData>> callback) {}
+  private record Poll(
+      int minBytes, int maxBytes, PollMemory memory, Consumer<List<PartitionData>> callback) {}
 
   private final InMemoryCluster cluster;
   private final int nodeId;
@@ -26,6 +28,7 @@ final class InMemoryReader implements LogReader {
   private final Set<Integer> addedPartitionIds = new HashSet<>();
   private Poll pendingPoll;
   private Future<?> pollTimeout;
+  private boolean awaitingMemory;
 
   InMemoryReader(InMemoryCluster cluster, int nodeId) {
     this.cluster = cluster;
@@ -48,9 +51,13 @@ final class InMemoryReader implements LogReader {
 
   @Override
   public void poll(
-      int minBytes, int maxBytes, long maxWaitNanos, Consumer<List<PartitionData>> callback) {
+      int minBytes,
+      int maxBytes,
+      long maxWaitNanos,
+      PollMemory memory,
+      Consumer<List<PartitionData>> callback) {
     checkIdle();
-    pendingPoll = new Poll(minBytes, maxBytes, callback);
+    pendingPoll = new Poll(minBytes, maxBytes, memory, callback);
     pollTimeout =
         cluster.nodeThread.schedule(
             () -> completePoll(collectResults()), maxWaitNanos, TimeUnit.NANOSECONDS);
@@ -62,11 +69,12 @@ final class InMemoryReader implements LogReader {
     cluster.readers.remove(this);
     if (pendingPoll != null) {
       pollTimeout.cancel(false);
+      pendingPoll.memory().releaseBytes();
     }
   }
 
   void completePollIfReady() {
-    if (pendingPoll == null) {
+    if (pendingPoll == null || awaitingMemory) {
       return;
     }
     List<PartitionData> results = collectResults();
@@ -84,8 +92,14 @@ final class InMemoryReader implements LogReader {
 
   private void completePoll(List<PartitionData> results) {
     Poll poll = pendingPoll;
-    pendingPoll = null;
     pollTimeout.cancel(false);
+    long sizeBytes = results.stream().mapToLong(result -> result.batches().length).sum();
+    awaitingMemory = !poll.memory().tryReserveBytes(sizeBytes);
+    if (awaitingMemory) {
+      poll.memory().awaitBytes(sizeBytes, () -> completePoll(collectResults()));
+      return;
+    }
+    pendingPoll = null;
     addedPartitionIds.clear();
     poll.callback().accept(results);
   }

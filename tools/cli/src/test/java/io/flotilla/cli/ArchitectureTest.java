@@ -232,6 +232,9 @@ final class ArchitectureTest {
     noMethods()
         .that()
         .areNotDeclaredIn(reserveClass)
+        .and()
+        // The node thread reserves the records of a Fetch, and an event loop releases them.
+        .areNotDeclaredIn("io.flotilla.common.runtime.SharedBudget")
         .should()
         .haveModifier(SYNCHRONIZED)
         .check(DETERMINISTIC_CLASSES);

@@ -46,8 +46,11 @@ final class PartitionReconciler {
     List<Integer> unconfirmedIds = context.getPartitions().listUnconfirmedIds();
     if (!unconfirmedIds.isEmpty()) {
       Map<Integer, Long> firstOffsetsById = context.state().computeFirstOffsets();
+      IntSet importingIds =
+          TopicImports.collectPartitionIds(context.state().listTopics(), _ -> true);
       groupByOwner(unconfirmedIds)
-          .forEach((groupId, ids) -> createPartitions(groupId, ids, firstOffsetsById));
+          .forEach(
+              (groupId, ids) -> createPartitions(groupId, ids, firstOffsetsById, importingIds));
     }
     groupByOwner(context.getPartitions().listDeletableIds()).forEach(this::deletePartitions);
     // A paused operation starts its waves again.
@@ -67,8 +70,8 @@ final class PartitionReconciler {
     return idsByOwner;
   }
 
-  private void createPartitions(int groupId, IntList ids, Map<Integer, Long> firstOffsetsById) {
-    IntSet importingIds = TopicImports.collectPartitionIds(context.state().listTopics(), _ -> true);
+  private void createPartitions(
+      int groupId, IntList ids, Map<Integer, Long> firstOffsetsById, IntSet importingIds) {
     int[] partitionIds = ids.toIntArray();
     Map<Integer, Long> firstOffsets = new TreeMap<>();
     ids.intStream()

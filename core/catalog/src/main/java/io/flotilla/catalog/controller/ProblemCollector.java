@@ -21,9 +21,9 @@ public final class ProblemCollector {
   private static final int MAX_LISTED_PARTITIONS = 100;
 
   private final AdminResponse.Status status;
+  private final PartitionsByGroup partitionsByGroup;
   private final DiskSurvey disks;
   private final List<Topic> topics;
-  private final IntUnaryOperator ownerLookup;
   private final List<AdminResponse.Problem> problems = new ArrayList<>();
   private final List<Integer> downNodeIds;
 
@@ -50,7 +50,7 @@ public final class ProblemCollector {
     this.status = status;
     this.disks = disks;
     this.topics = topics;
-    this.ownerLookup = ownerLookup;
+    partitionsByGroup = new PartitionsByGroup(topics, ownerLookup);
     downNodeIds =
         status.nodes().stream()
             .filter(
@@ -83,18 +83,21 @@ public final class ProblemCollector {
       String cause,
       IntPredicate affectsPartition,
       String nextCommand) {
-    Collection<String> names = PartitionNames.findNames(topics, affectsPartition).values();
-    problems.add(
-        new AdminResponse.Problem(
-            kind,
-            cause,
-            names.size(),
-            names.stream().limit(MAX_LISTED_PARTITIONS).toList(),
-            nextCommand));
+    int partitionCount;
+    List<String> listedNames;
+    if (affectsPartition instanceof PartitionsByGroup.Selection selection) {
+      partitionCount = selection.countPartitions();
+      listedNames = selection.listFirstNames(MAX_LISTED_PARTITIONS);
+    } else {
+      Collection<String> names = PartitionNames.findNames(topics, affectsPartition).values();
+      partitionCount = names.size();
+      listedNames = names.stream().limit(MAX_LISTED_PARTITIONS).toList();
+    }
+    problems.add(new AdminResponse.Problem(kind, cause, partitionCount, listedNames, nextCommand));
   }
 
   IntPredicate selectPartitionsOfGroup(int groupId) {
-    return partitionId -> ownerLookup.applyAsInt(partitionId) == groupId;
+    return selectPartitionsOfGroups(IntSet.of(groupId));
   }
 
   IntPredicate selectPartitionsOfNode(int nodeId) {
@@ -106,7 +109,7 @@ public final class ProblemCollector {
   }
 
   IntPredicate selectPartitionsOfGroups(IntSet groupIds) {
-    return partitionId -> groupIds.contains(ownerLookup.applyAsInt(partitionId));
+    return partitionsByGroup.new Selection(groupIds);
   }
 
   private void addLeaderlessGroup(int groupId, List<Integer> voterIds, long remainingBytes) {

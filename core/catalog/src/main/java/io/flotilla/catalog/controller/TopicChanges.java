@@ -4,6 +4,7 @@ import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.planner.HeapLimits;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogState;
+import io.flotilla.catalog.state.TopicRules;
 import io.flotilla.catalog.state.TopicTable;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
@@ -48,22 +49,26 @@ public final class TopicChanges {
     List<TopicChange> pending = new ArrayList<>();
     Map<TopicChange, String> heapErrors = new HashMap<>();
     long addedCount = 0;
+    long addedTextBytes = 0;
     for (TopicChange change : request.changes()) {
       Topic topic = state.getTopics().findTopic(change);
       if (topic == null || state.getTopics().findActionError(topic, change.action()) != null) {
         continue;
       }
-      int newCount = change.action().getMinPartitionCount() - topic.partitionIds().length;
-      if (newCount <= 0) {
+      int newCount =
+          Math.max(0, change.action().getMinPartitionCount() - topic.partitionIds().length);
+      long newTextBytes = countAddedTextBytes(topic, change.action());
+      if (newCount == 0 && newTextBytes == 0) {
         pending.add(change);
         continue;
       }
-      String heapError = limit.findError(addedCount + newCount);
+      String heapError = limit.findError(addedCount + newCount, addedTextBytes + newTextBytes);
       if (heapError != null) {
         heapErrors.put(change, heapError);
       } else {
         pending.add(change);
         addedCount += newCount;
+        addedTextBytes += newTextBytes;
       }
     }
     if (request.validateOnly() || pending.isEmpty()) {
@@ -78,12 +83,26 @@ public final class TopicChanges {
               pending,
               /* recordsNames= */ steps.getMessenger().getFormatVersion() >= 4,
               context.listStoppedGroupIds()),
-          addedCount,
+          addedCount + HeapLimits.convertToPartitions(addedTextBytes),
           limit,
           applied ->
               callback.handleResponse(
                   applied ? evaluateChanges(state, request, heapErrors) : null));
     }
+  }
+
+  private static long countAddedTextBytes(Topic topic, TopicChange.Action action) {
+    Topic changed =
+        switch (action) {
+          case TopicChange.SetRetention configuration -> configuration.applyTo(topic);
+          case TopicChange.Mirror(_, TopicChange.SetRetention configuration) ->
+              configuration.applyTo(topic);
+          default -> topic;
+        };
+    return Math.max(
+        0,
+        TopicRules.countTextBytes(topic.name(), changed.settings())
+            - TopicRules.countTextBytes(topic.name(), topic.settings()));
   }
 
   private static Response evaluateChanges(

@@ -37,7 +37,11 @@ public final class TopicCreation {
       TopicService.CreationResult result = expected.results().get(i);
       if (result.outcome() == TopicService.Outcome.CREATED) {
         validTopics.add(topics.get(i));
-        addedCount += result.topic() == null ? topics.get(i).partitionCount() : 0;
+        addedCount +=
+            result.topic() == null
+                ? topics.get(i).partitionCount()
+                    + HeapLimits.convertToPartitions(countTextBytes(topics.get(i)))
+                : 0;
       }
     }
     if (request.validateOnly()
@@ -102,6 +106,7 @@ public final class TopicCreation {
       @Nullable String unavailableReason) {
     List<TopicService.CreationResult> results = new ArrayList<>();
     int existingCount = state.getPartitions().getPartitionCount();
+    long addedTextBytes = 0;
     for (CatalogCommand.TopicDefinition definition : topics) {
       String name = definition.name();
       Topic topic = state.findTopic(name);
@@ -113,7 +118,8 @@ public final class TopicCreation {
             limit.findError(
                 existingCount
                     - state.getPartitions().getPartitionCount()
-                    + definition.partitionCount());
+                    + definition.partitionCount(),
+                addedTextBytes + countTextBytes(definition));
       }
       if (topic != null
           && topic.topicId().getMostSignificantBits()
@@ -145,6 +151,7 @@ public final class TopicCreation {
         results.add(createResult(name, TopicService.Outcome.INVALID_PARTITION_COUNT, countError));
       } else {
         existingCount += definition.partitionCount();
+        addedTextBytes += countTextBytes(definition);
         results.add(
             unavailableReason == null
                 ? createResult(name, TopicService.Outcome.CREATED, "")
@@ -152,6 +159,10 @@ public final class TopicCreation {
       }
     }
     return new Response(state.getTopicsVersion(), results);
+  }
+
+  private static long countTextBytes(CatalogCommand.TopicDefinition definition) {
+    return TopicRules.countTextBytes(definition.name(), definition.settings());
   }
 
   public static TopicService.CreationResult createResult(

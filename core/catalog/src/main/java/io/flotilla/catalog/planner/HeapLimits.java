@@ -25,18 +25,64 @@ public final class HeapLimits {
   private static final long REPLICA_BYTES = 512 << 10;
   private static final String REMEDY = "add nodes, or give them larger heaps";
 
-  /** The number of new partitions at which the heap of {@code nodeId}, as the first, is full. */
-  public record PartitionLimit(long maxAddedCount, int nodeId, long heapBytes) {
-    /** Returns why {@code addedCount} new partitions do not fit, or null. */
-    public @Nullable String findError(long addedCount) {
-      return addedCount <= maxAddedCount
-          ? null
-          : "Too many new partitions for the heap of node %d: partitions=%d limit=%d heap_bytes=%d; give the nodes larger heaps, or add nodes and groups"
-              .formatted(nodeId, addedCount, maxAddedCount, heapBytes);
+  /**
+   * The heap per encoded byte of topic names and settings: the objects, two compressed versions, a
+   * snapshot, and the buffers of an encoding and of a response.
+   */
+  private static final long TEXT_EXPANSION_FACTOR = 8;
+
+  /** Keeps the topology and the catalog's snapshot far below the size limit of an array. */
+  private static final long MAX_TEXT_BYTES = 256 << 20;
+
+  /** The heap that is left on a node, and what a new partition takes of it. */
+  public record FreeHeap(int nodeId, long heapBytes, long freeBytes, long partitionBytes) {
+    long computeMaxAddedCount(long addedTextBytes) {
+      return Math.floorDiv(freeBytes - TEXT_EXPANSION_FACTOR * addedTextBytes, partitionBytes);
+    }
+  }
+
+  /** The room for new partitions, and for names and settings beyond {@code textBytes}. */
+  public record PartitionLimit(List<FreeHeap> heaps, long textBytes) {
+    /** Returns the number of new partitions at which the first heap is full. */
+    public long maxAddedCount() {
+      return heaps.stream()
+          .mapToLong(heap -> heap.computeMaxAddedCount(0))
+          .min()
+          .orElse(Long.MAX_VALUE);
+    }
+
+    /** Returns why {@code addedCount} partitions and {@code addedTextBytes} do not fit, or null. */
+    public @Nullable String findError(long addedCount, long addedTextBytes) {
+      if (addedTextBytes > 0 && textBytes + addedTextBytes > MAX_TEXT_BYTES) {
+        return "The names and settings of all topics would be too large: text_bytes=%d limit=%d"
+            .formatted(textBytes + addedTextBytes, MAX_TEXT_BYTES);
+      }
+      FreeHeap fullest = null;
+      long maxCount = addedCount;
+      for (FreeHeap heap : heaps) {
+        if (heap.computeMaxAddedCount(addedTextBytes) < maxCount) {
+          fullest = heap;
+          maxCount = heap.computeMaxAddedCount(addedTextBytes);
+        }
+      }
+      if (fullest == null) {
+        return null;
+      }
+      return addedTextBytes == 0
+          ? "Too many new partitions for the heap of node %d: partitions=%d limit=%d heap_bytes=%d; give the nodes larger heaps, or add nodes and groups"
+              .formatted(fullest.nodeId, addedCount, maxCount, fullest.heapBytes)
+          : "Too many new partitions, topic names or settings for the heap of node %d: partitions=%d text_bytes=%d free_bytes=%d heap_bytes=%d; give the nodes larger heaps"
+              .formatted(
+                  fullest.nodeId, addedCount, addedTextBytes, fullest.freeBytes, fullest.heapBytes);
     }
   }
 
   private HeapLimits() {}
+
+  /** Returns a number of partitions that takes at least the heap of {@code textBytes}. */
+  public static long convertToPartitions(long textBytes) {
+    return Math.ceilDiv(TEXT_EXPANSION_FACTOR * textBytes, CLUSTER_PARTITION_BYTES);
+  }
 
   /** Assumes that new partitions are spread evenly over the open groups. */
   public static PartitionLimit computePartitionLimit(
@@ -48,19 +94,19 @@ public final class HeapLimits {
         hostedFractions.merge(nodeId, 1.0 / openGroupIds.size(), Double::sum);
       }
     }
-    var limit = new PartitionLimit(Long.MAX_VALUE, 0, 0);
+    List<FreeHeap> heaps = new ArrayList<>();
     for (Map.Entry<Integer, Long> entry : estimateBytes(state, Plan.EMPTY).entrySet()) {
       int nodeId = entry.getKey();
       long heapBytes = measurements.getMaxHeapBytes(nodeId);
       long partitionBytes =
           CLUSTER_PARTITION_BYTES
               + Math.round(HOSTED_PARTITION_BYTES * hostedFractions.getOrDefault(nodeId, 0.0));
-      long maxCount = Math.max(0, heapBytes - entry.getValue()) / partitionBytes;
-      if (heapBytes > 0 && maxCount < limit.maxAddedCount()) {
-        limit = new PartitionLimit(maxCount, nodeId, heapBytes);
+      if (heapBytes > 0) {
+        long freeBytes = Math.max(0, heapBytes - entry.getValue());
+        heaps.add(new FreeHeap(nodeId, heapBytes, freeBytes, partitionBytes));
       }
     }
-    return limit;
+    return new PartitionLimit(heaps, state.getTopics().getTextBytes());
   }
 
   /** Returns the heap for the names of partitions in all unfinished moves. */
@@ -127,7 +173,9 @@ public final class HeapLimits {
       }
     }
     SortedMap<Integer, Long> bytesByNode = new TreeMap<>();
-    long clusterBytes = CLUSTER_PARTITION_BYTES * state.getPartitions().getPartitionCount();
+    long clusterBytes =
+        CLUSTER_PARTITION_BYTES * state.getPartitions().getPartitionCount()
+            + TEXT_EXPANSION_FACTOR * state.getTopics().getTextBytes();
     for (CatalogNode node : state.getNodeGroupTable().listNodes()) {
       if (!node.retired()) {
         bytesByNode.put(node.getNodeId(), clusterBytes);

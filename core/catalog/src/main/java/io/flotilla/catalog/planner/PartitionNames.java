@@ -10,6 +10,10 @@ import java.util.function.IntPredicate;
 public final class PartitionNames {
   private PartitionNames() {}
 
+  public static String formatName(Topic topic, int index) {
+    return topic.name() + ":" + index;
+  }
+
   /** Returns the names of the matching partitions by ID, in the order of topics and indexes. */
   public static Map<Integer, String> findNames(List<Topic> topics, IntPredicate matchesId) {
     Map<Integer, String> names = new LinkedHashMap<>();
@@ -17,7 +21,7 @@ public final class PartitionNames {
       int[] partitionIds = topic.partitionIds();
       for (int index = 0; index < partitionIds.length; index++) {
         if (matchesId.test(partitionIds[index])) {
-          names.put(partitionIds[index], topic.name() + ":" + index);
+          names.put(partitionIds[index], formatName(topic, index));
         }
       }
     }

@@ -2,6 +2,7 @@ package io.flotilla.catalog.state;
 
 import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.Retention;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,8 @@ public final class TopicRules {
   private static final Pattern NAME = Pattern.compile("(?!\\.{1,2}$)[a-zA-Z0-9._-]{1,249}");
 
   private static final int MAX_QUOTED_CHARACTERS = 260;
+
+  private static final int UNCOUNTED_NAME_CHARACTERS = 32;
 
   private TopicRules() {}
 
@@ -53,5 +56,17 @@ public final class TopicRules {
         ? "A retention limit must be at least 0, or -1 for unlimited: retention_ms=%d retention_bytes=%d"
             .formatted(retentionMs, retentionBytes)
         : null;
+  }
+
+  /**
+   * Returns the encoded size of a topic's name and settings, without the start of the name, which
+   * the cost of a partition includes.
+   */
+  public static long countTextBytes(String name, Map<String, String> settings) {
+    long sizeBytes = Math.max(0, name.length() - UNCOUNTED_NAME_CHARACTERS);
+    for (Map.Entry<String, String> setting : settings.entrySet()) {
+      sizeBytes += 2 * Integer.BYTES + setting.getKey().length() + setting.getValue().length();
+    }
+    return sizeBytes;
   }
 }

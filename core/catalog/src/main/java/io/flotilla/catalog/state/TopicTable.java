@@ -36,6 +36,11 @@ public final class TopicTable {
    */
   private final NavigableMap<String, Topic> deletingTopics = new TreeMap<>();
 
+  /** The values of {@code topics}, or null after a change. */
+  private @Nullable List<Topic> topicList;
+
+  private long textBytes;
+
   TopicTable(Snapshot snapshot, PartitionTable partitions) {
     this.partitions = partitions;
     snapshot.topics().forEach(this::putTopic);
@@ -51,7 +56,15 @@ public final class TopicTable {
   }
 
   List<Topic> listTopics() {
-    return List.copyOf(topics.values());
+    if (topicList == null) {
+      topicList = List.copyOf(topics.values());
+    }
+    return topicList;
+  }
+
+  /** Returns the sum of {@link TopicRules#countTextBytes} over the topics. */
+  public long getTextBytes() {
+    return textBytes;
   }
 
   @Nullable Topic findTopic(String name) {
@@ -150,7 +163,7 @@ public final class TopicTable {
     }
     switch (change.action()) {
       case TopicChange.Delete _ -> {
-        topics.remove(topic.name());
+        removeTopic(topic.name());
         deletingTopics.put(topic.name(), topic);
         partitions.beginDeletion(topic.partitionIds());
       }
@@ -181,7 +194,7 @@ public final class TopicTable {
         partitions.beginDeletion(topic.partitionIds());
       }
     }
-    topics.clear();
+    listTopics().forEach(topic -> removeTopic(topic.name()));
     laterTopics.forEach(this::putTopic);
     restorePartitions(laterTopics, groupId);
     // After an earlier rollback, this state can have issued the same IDs for other topics.
@@ -317,7 +330,17 @@ public final class TopicTable {
   }
 
   private void putTopic(Topic topic) {
+    removeTopic(topic.name());
     topics.put(topic.name(), topic);
+    textBytes += TopicRules.countTextBytes(topic.name(), topic.settings());
+  }
+
+  private void removeTopic(String name) {
+    Topic removed = topics.remove(name);
+    if (removed != null) {
+      textBytes -= TopicRules.countTextBytes(name, removed.settings());
+    }
+    topicList = null;
   }
 
   private boolean canCreate(CatalogCommand.TopicDefinition definition) {

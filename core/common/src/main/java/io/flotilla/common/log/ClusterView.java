@@ -2,6 +2,7 @@ package io.flotilla.common.log;
 
 import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.schema.FormatVersion;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -23,6 +24,15 @@ public interface ClusterView {
 
   /** Returns the topics by name. The instance changes only when a topic changes. */
   Map<String, Topic> getTopics();
+
+  /** Returns an exclusive upper bound of the first partition IDs of {@link #getTopics}. */
+  default int getFirstPartitionIdLimit() {
+    return computeFirstPartitionIdLimit(getTopics().values());
+  }
+
+  static int computeFirstPartitionIdLimit(Collection<Topic> topics) {
+    return topics.stream().mapToInt(topic -> topic.partitionIds()[0] + 1).max().orElse(0);
+  }
 
   /** Returns, by name, the topics that {@link #getTopics} omits until their import is complete. */
   default Map<String, Topic> getUnpublishedTopics() {

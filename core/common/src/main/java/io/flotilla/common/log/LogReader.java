@@ -21,14 +21,21 @@ public interface LogReader {
       long endOffset,
       byte[] batches,
       @Nullable Route route) {
+    private static final byte[] NO_BATCHES = {};
+
     /**
-     * Returns 0 for the empty batch of a final gap. Some consumers fetch that repeatedly, so it
-     * must neither end a wait nor displace an oversized batch.
+     * Returns the size that counts toward the limits of a poll. That is 0 for the empty batch of a
+     * gap, which some consumers fetch repeatedly: it must neither end a wait nor displace records.
      */
     public int getRecordBytes() {
-      return batches.length > 0 && RecordBatches.getRecordCount(batches, 0) == 0
+      return batches.length == RecordBatches.HEADER_BYTES
+              && RecordBatches.getRecordCount(batches, 0) == 0
           ? 0
           : batches.length;
+    }
+
+    public PartitionData withoutBatches() {
+      return new PartitionData(partitionId, error, startOffset, endOffset, NO_BATCHES, route);
     }
   }
 
@@ -43,9 +50,22 @@ public interface LogReader {
    * The first batch is returned even if it exceeds both byte limits. End offsets include every
    * append acknowledged before this call. A poll without records outlasts {@code maxWaitNanos}
    * while the leader of a partition is in doubt, so that an empty response means that every
-   * position is at its end. Until the callback, only {@link #close} may be called.
+   * position is at its end. It also does so while {@code memory} has no room for its first batch.
+   * Until the callback, only {@link #close} may be called, which releases {@code memory}. The
+   * callback must call {@link PollMemory#takeReservation}.
    */
-  void poll(int minBytes, int maxBytes, long maxWaitNanos, Consumer<List<PartitionData>> callback);
+  void poll(
+      int minBytes,
+      int maxBytes,
+      long maxWaitNanos,
+      PollMemory memory,
+      Consumer<List<PartitionData>> callback);
+
+  /** Polls with {@link PollMemory#createUnlimited}. */
+  default void poll(
+      int minBytes, int maxBytes, long maxWaitNanos, Consumer<List<PartitionData>> callback) {
+    poll(minBytes, maxBytes, maxWaitNanos, PollMemory.createUnlimited(), callback);
+  }
 
   /** Frees the reader. A pending poll is dropped without a callback. */
   void close();

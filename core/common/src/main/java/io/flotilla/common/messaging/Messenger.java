@@ -61,8 +61,8 @@ public final class Messenger implements Transport.Listener {
   /** Receives the outcome of a call, exactly once and never before the call returns. */
   public interface Callback<R> {
     /**
-     * {@code response} is null after a timeout, a refused connection, or a request or response
-     * above {@link Transport#MAX_FRAME_BYTES}: the outcome is unknown.
+     * {@code response} is null after a timeout, a refused connection or a failure of the {@link
+     * FrameSplitter}: the outcome is unknown.
      */
     void handleResponse(@Nullable R response);
   }
@@ -90,6 +90,7 @@ public final class Messenger implements Transport.Listener {
   private final String localAddress;
   private final Scheduler scheduler;
   private final Transport transport;
+  private final FrameSplitter splitter;
   private final Int2ObjectMap<Service<?, ?>> services = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<String> addresses = new Int2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<PendingCall<?>> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
@@ -110,6 +111,7 @@ public final class Messenger implements Transport.Listener {
     this.localAddress = localAddress;
     this.scheduler = runtime.getScheduler();
     this.transport = runtime.getTransport();
+    this.splitter = new FrameSplitter(this, scheduler);
     // Random, so that a response to a call of an earlier process matches no call of this one.
     this.nextCallId = runtime.getRandom().nextLong(1, 1L << 62);
     addresses.put(localNodeId, localAddress);
@@ -118,6 +120,9 @@ public final class Messenger implements Transport.Listener {
   /** Creates a messenger and makes it the listener of the transport of {@code runtime}. */
   public static Messenger create(int localNodeId, String localAddress, NodeRuntime runtime) {
     Messenger messenger = new Messenger(localNodeId, localAddress, runtime);
+    messenger.serveDiscovery(
+        FrameSplitter.PART,
+        (_, part, responder) -> responder.accept(messenger.splitter.receivePart(part)));
     runtime.getTransport().setListener(messenger);
     return messenger;
   }
@@ -230,6 +235,16 @@ public final class Messenger implements Transport.Listener {
     String address = addresses.get(nodeId);
     if (address != null && addressFilter.test(address)) {
       sendFrame(address, nodeId, endpoint, 0, encodeRequest(endpoint, message));
+    }
+  }
+
+  /** See {@link Transport#awaitSent}. */
+  public void awaitSent(int nodeId, Lane lane, Runnable callback) {
+    String address = addresses.get(nodeId);
+    if (address == null) {
+      callback.run();
+    } else {
+      transport.awaitSent(address, lane, callback);
     }
   }
 
@@ -349,6 +364,17 @@ public final class Messenger implements Transport.Listener {
     return service == null ? null : service.endpoint.lane();
   }
 
+  /** Returns whether {@code header} is that of a member's request, or of an awaited response. */
+  boolean expectsFrame(ByteBuffer header) {
+    if (header.remaining() < HEADER_BYTES) {
+      return false;
+    }
+    long callId = header.getLong(header.position() + ENDPOINT_POSITION + Integer.BYTES);
+    return callId < 0
+        ? pendingCalls.containsKey(-callId)
+        : clusterId != NO_CLUSTER && header.getLong(header.position()) == clusterId;
+  }
+
   private <Q, R> Service<Q, R> createService(
       Endpoint<Q, R> endpoint, Handler<Q, R> handler, boolean discovery) {
     return new Service<>(
@@ -457,18 +483,24 @@ public final class Messenger implements Transport.Listener {
           formatVersion);
     } else if (address.equals(localAddress)) {
       scheduler.execute(() -> handleFrame(localAddress, frame));
-    } else if (frame.length > Transport.MAX_FRAME_BYTES) {
+    } else if (frame.length <= Transport.MAX_FRAME_BYTES) {
+      transport.send(address, endpoint.lane(), frame);
+    } else if (callId == 0) {
       refuseFrame(address, endpoint, callId, frame);
     } else {
-      transport.send(address, endpoint.lane(), frame);
+      splitter.sendFrame(
+          address,
+          new FrameSplitter.FrameId(localAddress, callId),
+          frame,
+          () -> refuseFrame(address, endpoint, callId, frame));
     }
   }
 
-  /** Drops a {@code frame} above the transport's limit, and fails its call at the caller. */
+  /** Drops an oversized {@code frame} that cannot be sent in parts, and fails its call. */
   private void refuseFrame(String address, Endpoint<?, ?> endpoint, long callId, byte[] frame) {
     if (oversizedEndpointNames.add(endpoint.name())) {
       LOGGER.error(
-          "Dropped a frame above the size limit: endpoint={} address={} frameBytes={} maxFrameBytes={}",
+          "Dropped a frame above the size limit, which could not be sent in parts: endpoint={} address={} frameBytes={} maxFrameBytes={}",
           endpoint.name(),
           address,
           frame.length,

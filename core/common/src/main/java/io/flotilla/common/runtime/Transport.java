@@ -28,5 +28,14 @@ public interface Transport {
    */
   void send(String address, Lane lane, byte[] frame);
 
+  /**
+   * Runs {@code callback}, now or later, when the frames that are queued for {@code address} in
+   * {@code lane} have been passed to the socket or dropped. The default suits a transport without
+   * queues.
+   */
+  default void awaitSent(String address, Lane lane, Runnable callback) {
+    callback.run();
+  }
+
   void setListener(Listener listener);
 }

@@ -5,14 +5,19 @@ import io.flotilla.cluster.Topologies;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.Topic;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Read access to what the node knows of its cluster: its own identity, the groups and the topics.
  */
 public final class ClusterInfo {
   private final Cluster cluster;
+  private final Int2ObjectMap<Topic> topicsByPartition = new Int2ObjectOpenHashMap<>();
+  private List<Topic> indexedTopics = List.of();
 
   ClusterInfo(Cluster cluster) {
     this.cluster = cluster;
@@ -40,6 +45,24 @@ public final class ClusterInfo {
 
   public List<Topic> listTopics() {
     return cluster.getTopology().topics();
+  }
+
+  /**
+   * Returns the topic of {@code partitionId}, or null if the topology has none. With it, a group
+   * visits its own partitions instead of all topics.
+   */
+  @SuppressWarnings("ReferenceEquality") // A topology shares the unchanged list of its predecessor.
+  public @Nullable Topic findTopicOfPartition(int partitionId) {
+    if (indexedTopics != listTopics()) {
+      indexedTopics = listTopics();
+      topicsByPartition.clear();
+      for (Topic topic : indexedTopics) {
+        for (int id : topic.partitionIds()) {
+          topicsByPartition.put(id, topic);
+        }
+      }
+    }
+    return topicsByPartition.get(partitionId);
   }
 
   public boolean isGroupDeleted(int groupId) {

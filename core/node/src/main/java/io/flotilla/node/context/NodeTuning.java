@@ -27,6 +27,7 @@ import java.util.random.RandomGenerator;
  *     behind copies segments instead. A leader keeps more while a member loads its snapshot.
  * @param maxProducerRows the pairs of producer and partition whose state fits, over all replicas
  * @param segmentBytes the size at which a segment is closed
+ * @param maxSegmentCount the segments of a node from which topic settings close no further ones
  * @param checkpointWalBytes the WAL growth that starts a checkpoint on a node with few partitions
  * @param maxCheckpointWalBytes the same with many. A restart replays up to twice as much, and holds
  *     this much of it in the heap.
@@ -50,6 +51,7 @@ public record NodeTuning(
     long logTailBytes,
     long maxProducerRows,
     int segmentBytes,
+    long maxSegmentCount,
     int maxMoveBatchPartitions,
     long checkpointWalBytes,
     long maxCheckpointWalBytes,
@@ -77,6 +79,7 @@ public record NodeTuning(
         /* logTailBytes= */ logBytes,
         /* maxProducerRows= */ maxHeapBytes / 512,
         /* segmentBytes= */ 64 << 20,
+        /* maxSegmentCount= */ maxHeapBytes / 4096,
         /* maxMoveBatchPartitions= */ 16,
         /* checkpointWalBytes= */ logBytes / 2,
         /* maxCheckpointWalBytes= */ Math.clamp(maxHeapBytes / 4, logBytes, 1L << 30),
@@ -110,6 +113,7 @@ public record NodeTuning(
         /* logTailBytes= */ 32_768 << random.nextInt(4),
         /* maxProducerRows= */ 8192,
         /* segmentBytes= */ 512 << random.nextInt(8),
+        /* maxSegmentCount= */ 1 << 20,
         /* maxMoveBatchPartitions= */ random.nextInt(1, 8),
         /* checkpointWalBytes= */ 32_768 << random.nextInt(4),
         /* maxCheckpointWalBytes= */ 262_144,

@@ -55,6 +55,22 @@ public final class SegmentReads {
     return prorateBytes(segment.id(), segment.endOffset(), segment.sizeBytes(), offset);
   }
 
+  /**
+   * Returns an upper bound of what {@link #readBatches} returns from the local store. That is 0 if
+   * another node must serve the read.
+   */
+  public long getMaxLocalBytes(OwnedPartition partition, long offset, int maxBytes) {
+    long limitBytes = Math.max(maxBytes, RecordBatches.MAX_BATCH_BYTES);
+    ActiveSegment active = findActiveSegment(partition, offset);
+    if (active != null) {
+      return Math.min(limitBytes, store.getRemainingBytes(active, offset));
+    }
+    Location location = findLocation(partition, offset);
+    return location == null || store.getLength(location.segment.id()) < location.segment.sizeBytes()
+        ? 0
+        : Math.min(limitBytes, location.segment.sizeBytes());
+  }
+
   /** Returns the first offset from {@code offset} on that has a record, or else the end offset. */
   public static long findRecordOffset(OwnedPartition partition, long offset) {
     return findActiveSegment(partition, offset) != null

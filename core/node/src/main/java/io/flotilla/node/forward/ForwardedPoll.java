@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
+import io.flotilla.common.log.PollMemory;
 import io.flotilla.common.log.RedirectPolicy;
 import io.flotilla.common.runtime.Scheduler;
 import java.util.ArrayList;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A partition that its presumed leader does not serve is requested again. A response with
  * records omits it meanwhile, and an empty one waits for it.
+ *
+ * <p>The size of a response is known only at its arrival. Records that get no memory then are
+ * dropped, and a successor of this poll requests them again once that memory is reserved.
  */
 final class ForwardedPoll {
   private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(20);
@@ -48,6 +52,8 @@ final class ForwardedPoll {
   private final PollClient client;
   private final RedirectPolicy policy;
   private final PollResults results;
+  private final PollMemory memory;
+  private final Runnable repetition;
   private final long startNanos;
   private final long maxWaitNanos;
   private final Consumer<List<LogReader.PartitionData>> callback;
@@ -62,18 +68,28 @@ final class ForwardedPoll {
   /** Whether every partition has been answered once, so that requests wait for records. */
   private boolean waiting;
 
+  /** Whether records were dropped for the wait, so that a successor must read them again. */
+  private boolean hasDroppedRecords;
+
+  /**
+   * Either {@code callback} runs, or {@code repetition}, which starts a successor without a wait.
+   */
   ForwardedPoll(
       ForwardingContext context,
       PollClient client,
       RedirectPolicy policy,
       PollResults results,
       long maxWaitNanos,
+      PollMemory memory,
+      Runnable repetition,
       Consumer<List<LogReader.PartitionData>> callback) {
     this.context = context;
     this.client = client;
     this.policy = policy;
     this.results = results;
     this.maxWaitNanos = maxWaitNanos;
+    this.memory = memory;
+    this.repetition = repetition;
     this.callback = callback;
     startNanos = context.getNanoTime();
   }
@@ -88,7 +104,14 @@ final class ForwardedPoll {
   }
 
   void cancelPoll() {
+    stopRequests();
+    memory.releaseBytes();
+  }
+
+  private void stopRequests() {
     cancelTimer();
+    // A cancelled call refers to this poll until its response or timeout.
+    results.removeBatches();
     pendingRequests.forEach(request -> request.cancellation.run());
     pendingRequests.clear();
   }
@@ -142,6 +165,13 @@ final class ForwardedPoll {
                         || redirectedPartitionIds.contains(data.partitionId()))
             .toList();
     results.addPartitions(answers);
+    if (hasDroppedRecords) {
+      results.removeBatches();
+    } else if (!memory.tryReserveBytes(results.getBatchBytes())) {
+      stopRequests();
+      memory.awaitBytes(results.getMaxBatchBytes(), repetition);
+      return;
+    }
     if (waiting && answers.size() == request.positions.size()) {
       finishPoll();
       return;
@@ -158,6 +188,12 @@ final class ForwardedPoll {
       if (results.isSufficient() || elapsedNanos >= maxWaitNanos) {
         finishPoll();
         return;
+      }
+      if (memory.isReserved()) {
+        // Fewer than the minimum. They must not occupy the budget for the whole wait.
+        results.removeBatches();
+        memory.releaseBytes();
+        hasDroppedRecords = true;
       }
       if (!waiting) {
         waiting = true;
@@ -215,7 +251,12 @@ final class ForwardedPoll {
   }
 
   private void finishPoll() {
-    cancelPoll();
-    callback.accept(results.listPartitions());
+    List<LogReader.PartitionData> partitions = results.listPartitions();
+    stopRequests();
+    if (hasDroppedRecords) {
+      repetition.run();
+    } else {
+      callback.accept(partitions);
+    }
   }
 }

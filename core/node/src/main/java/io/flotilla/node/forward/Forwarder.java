@@ -32,7 +32,7 @@ public final class Forwarder {
     resources = new ServerResources(context, fence);
     version3 = new Version3Forwarding(context, resources, processId);
     lookups = new LookupForwarder(context);
-    polls = new PollClient(context);
+    polls = new PollClient(context, ReadServer.start(context, resources));
     drain = new ClientDrain(context::getNanoTime);
     migration =
         new MigrationContext(
@@ -43,7 +43,6 @@ public final class Forwarder {
             resources,
             this::sendAttempt);
     AppendServer.start(context, resources);
-    ReadServer.start(context, resources);
     context
         .messenger()
         .serve(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
+import io.flotilla.common.log.PollMemory;
 import io.flotilla.common.log.RedirectPolicy;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -49,7 +50,11 @@ final class ForwardingReader implements LogReader {
 
   @Override
   public void poll(
-      int minBytes, int maxBytes, long maxWaitNanos, Consumer<List<PartitionData>> callback) {
+      int minBytes,
+      int maxBytes,
+      long maxWaitNanos,
+      PollMemory memory,
+      Consumer<List<PartitionData>> callback) {
     currentPoll =
         new ForwardedPoll(
             context,
@@ -57,6 +62,8 @@ final class ForwardingReader implements LogReader {
             policy,
             new PollResults(List.copyOf(positions.values()), minBytes, maxBytes),
             maxWaitNanos,
+            memory,
+            () -> poll(minBytes, maxBytes, /* maxWaitNanos= */ 0, memory, callback),
             partitions -> {
               currentPoll = null;
               callback.accept(selectChanges(partitions));

@@ -7,8 +7,10 @@ import java.util.function.Consumer;
 /** Polls the partitions that one node leads, which can be the local node. */
 final class PollClient {
   private final ForwardingContext context;
+  private final ReadServer localServer;
 
-  PollClient(ForwardingContext context) {
+  PollClient(ForwardingContext context, ReadServer localServer) {
+    this.localServer = localServer;
     this.context = context;
   }
 
@@ -26,11 +28,10 @@ final class PollClient {
     var pollId = new ReadProtocol.PollId(context.random().nextLong());
     var request = new ReadProtocol.PollRequest(pollId, positions, minBytes, maxBytes, maxWaitNanos);
     if (nodeId == context.getNodeId()) {
-      return request.startPoll(
-              context.reads(),
-              partitions -> context.scheduler().execute(() -> callback.accept(partitions)))
-          ::close;
+      return localServer.startLocalPoll(request, callback);
     }
+    Runnable cancellation =
+        () -> context.messenger().send(nodeId, ReadProtocol.CANCEL_POLL, pollId);
     context
         .messenger()
         .call(
@@ -38,7 +39,13 @@ final class PollClient {
             ReadProtocol.POLL,
             request,
             maxWaitNanos + ForwardingContext.TIMEOUT_NANOS,
-            response -> callback.accept(response == null ? List.of() : response.partitions()));
-    return () -> context.messenger().send(nodeId, ReadProtocol.CANCEL_POLL, pollId);
+            response -> {
+              if (response == null) {
+                // The poll can still be waiting for the leader's memory.
+                cancellation.run();
+              }
+              callback.accept(response == null ? List.of() : response.partitions());
+            });
+    return cancellation;
   }
 }

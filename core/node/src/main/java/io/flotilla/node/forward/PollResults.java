@@ -2,6 +2,7 @@ package io.flotilla.node.forward;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
+import io.flotilla.common.log.RecordBatches;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,8 +10,6 @@ import java.util.stream.Stream;
 
 /** Merges the responses of several leaders to one poll, within its byte limits. */
 final class PollResults {
-  private static final byte[] NO_BATCHES = {};
-
   /**
    * Callers derive the next limit from a response's size, so a lone busy leader needs a large
    * share.
@@ -51,17 +50,23 @@ final class PollResults {
         batchBytes += sizeBytes;
       } else {
         urgent = true;
-        dataByPartition.put(
-            data.partitionId(),
-            new LogReader.PartitionData(
-                data.partitionId(),
-                data.error(),
-                data.startOffset(),
-                data.endOffset(),
-                NO_BATCHES,
-                data.route()));
+        dataByPartition.put(data.partitionId(), data.withoutBatches());
       }
     }
+  }
+
+  void removeBatches() {
+    dataByPartition.replaceAll((_, data) -> data.withoutBatches());
+    batchBytes = 0;
+  }
+
+  long getBatchBytes() {
+    return batchBytes;
+  }
+
+  /** Returns the most that {@link #addPartitions} keeps. */
+  long getMaxBatchBytes() {
+    return Math.max(maxBytes, RecordBatches.MAX_BATCH_BYTES);
   }
 
   boolean hasRecords() {

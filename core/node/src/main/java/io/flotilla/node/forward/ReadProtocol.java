@@ -3,6 +3,7 @@ package io.flotilla.node.forward;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.PollMemory;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.runtime.Lane;
@@ -29,7 +30,8 @@ final class ReadProtocol {
   record PollRequest(
       PollId pollId, List<Position> positions, int minBytes, int maxBytes, long maxWaitNanos) {
     /** Polls the local leaders. Closing the returned reader cancels the poll. */
-    LogReader startPoll(ReadService reads, Consumer<List<LogReader.PartitionData>> callback) {
+    LogReader startPoll(
+        ReadService reads, PollMemory memory, Consumer<List<LogReader.PartitionData>> callback) {
       LogReader reader = reads.openReader();
       for (Position position : positions) {
         reader.setPosition(
@@ -39,6 +41,7 @@ final class ReadProtocol {
           minBytes,
           maxBytes,
           maxWaitNanos,
+          memory,
           partitions -> {
             reader.close();
             callback.accept(partitions);

@@ -113,6 +113,7 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
             context.getScheduler(),
             context.getTuning(),
             context.getClusterInfo(),
+            context.getStore(),
             replica,
             this::getState,
             ages,

@@ -27,6 +27,9 @@ import java.util.function.Supplier;
 public final class ActivationSender {
   private static final long FOLLOWER_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
+  /** The encoding of a segment and of its age marks. */
+  private static final long SEGMENT_BYTES = 80;
+
   private static final class Delivery {
     final long firstSeenNanos;
     boolean inProgress;
@@ -97,11 +100,16 @@ public final class ActivationSender {
     confirmActivations();
   }
 
-  /** The producer changes since an old Prepare can amount to megabytes per partition. */
+  /** The producer changes since an old Prepare, or the segments, can be megabytes per partition. */
   private boolean hasRoom(List<Handoff> batch) {
     return batch.size() < tuning.maxMoveBatchPartitions()
-        && batch.stream().mapToLong(handoff -> handoff.producerChanges().packedRows().length).sum()
-            < tuning.maxEntryBytes();
+        && batch.stream().mapToLong(ActivationSender::estimateBytes).sum() < tuning.maxEntryBytes();
+  }
+
+  private static long estimateBytes(Handoff handoff) {
+    return handoff.producerChanges().packedRows().length
+        + SEGMENT_BYTES
+            * handoff.history().stream().mapToLong(range -> range.segments().size()).sum();
   }
 
   private void sendBatch(int destinationGroupId, List<Handoff> batch) {

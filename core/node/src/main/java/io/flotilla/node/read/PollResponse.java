@@ -2,6 +2,7 @@ package io.flotilla.node.read;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader.PartitionData;
+import io.flotilla.common.log.PollMemory;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Route;
 import io.flotilla.node.data.SegmentReads;
@@ -20,6 +21,7 @@ final class PollResponse {
 
   private final SegmentReads segmentReads;
   private final int maxBytes;
+  private final PollMemory memory;
   private final List<Cursor> cursors = new ArrayList<>();
   private final List<PartitionData> partitions = new ArrayList<>();
   private final SequencedSet<Cursor> deferredCursors = new LinkedHashSet<>();
@@ -30,6 +32,13 @@ final class PollResponse {
   /** The size of the batches in {@code partitions}. */
   private long heldBytes;
 
+  /** The size of the completed reads plus an upper bound for the pending local ones. */
+  private long boundBytes;
+
+  /** Whether {@code memory} has refused a read. */
+  private boolean blocked;
+
+  private boolean discarded;
   private int pendingReadCount;
   private boolean failed;
   private boolean held;
@@ -41,13 +50,33 @@ final class PollResponse {
 
   private @Nullable Runnable completionCallback;
 
-  PollResponse(SegmentReads segmentReads, int maxBytes) {
+  PollResponse(SegmentReads segmentReads, int maxBytes, PollMemory memory) {
     this.segmentReads = segmentReads;
+    this.memory = memory;
     this.maxBytes = maxBytes;
   }
 
   boolean hasRoom() {
-    return reservedBytes == 0 || reservedBytes < maxBytes;
+    return !blocked && (reservedBytes == 0 || reservedBytes < maxBytes);
+  }
+
+  boolean isBlocked() {
+    return blocked;
+  }
+
+  boolean hasError() {
+    return failed;
+  }
+
+  /** Returns the most that {@link #setResult} keeps. */
+  long getMaxHeldBytes() {
+    return (long) maxBytes + RecordBatches.MAX_BATCH_BYTES;
+  }
+
+  /** Frees the batches, which a pending read would keep reachable. */
+  void discardResults() {
+    discarded = true;
+    partitions.clear();
   }
 
   boolean hasRecords() {
@@ -82,15 +111,16 @@ final class PollResponse {
             null));
   }
 
-  void addRecords(Cursor cursor, Replica replica, OwnedPartition partition) {
+  /** Returns false, and adds nothing, if the records get no memory. */
+  boolean tryAddRecords(Cursor cursor, Replica replica, OwnedPartition partition) {
     int index = partitions.size();
-    addBounds(cursor, LogError.NONE, partition);
     // Empty batches would take a response per 2^31 offsets, and each doubles librdkafka's fetch
     // size.
     long offset = SegmentReads.findRecordOffset(partition, cursor.offset);
     if (offset == partition.getEndOffset()) {
       // Advances the consumer to the end offset. It counts as no data, so the poll waits for
       // records.
+      addBounds(cursor, LogError.NONE, partition);
       byte[] emptyBatch = RecordBatches.createEmptyBatch(offset - 1, 1);
       setResult(
           index,
@@ -101,9 +131,14 @@ final class PollResponse {
               offset,
               emptyBatch,
               null));
-      return;
+      return true;
     }
     int limitBytes = (int) Math.max(1, Math.min(cursor.maxBytes, maxBytes - reservedBytes));
+    long maxLocalBytes = segmentReads.getMaxLocalBytes(partition, offset, limitBytes);
+    if (!tryChargeBytes(maxLocalBytes)) {
+      return false;
+    }
+    addBounds(cursor, LogError.NONE, partition);
     long estimatedBytes = Math.min(limitBytes, SegmentReads.estimateBytes(partition, offset));
     reservedBytes += estimatedBytes;
     pendingReadCount++;
@@ -113,27 +148,54 @@ final class PollResponse {
         offset,
         limitBytes,
         result -> {
-          reservedBytes += result.batches().length - estimatedBytes;
-          boolean found = result.status() == ReadResult.Status.DATA;
-          failed |= !found;
-          PartitionData bounds = partitions.get(index);
-          truncated |= found && result.nextOffset() < bounds.endOffset();
-          // After a failed local read, a peer also returns the batches that were applied meanwhile.
-          long endOffset =
-              found ? Math.max(bounds.endOffset(), result.nextOffset()) : bounds.endOffset();
-          setResult(
-              index,
-              new PartitionData(
-                  cursor.partitionId,
-                  found ? LogError.NONE : LogError.UNAVAILABLE,
-                  bounds.startOffset(),
-                  endOffset,
-                  result.batches(),
-                  null));
+          if (discarded) {
+            return;
+          }
+          reservedBytes -= estimatedBytes;
+          boundBytes -= maxLocalBytes;
+          // A remote read has its own limit until here, so that a silent holder delays no other
+          // poll.
+          if (tryChargeBytes(result.batches().length)) {
+            addResult(index, result);
+          } else {
+            deferredCursors.add(cursor);
+          }
           if (--pendingReadCount == 0 && completionCallback != null) {
             completionCallback.run();
           }
         });
+    return true;
+  }
+
+  private boolean tryChargeBytes(long sizeBytes) {
+    long neededBytes = Math.min(boundBytes + sizeBytes, getMaxHeldBytes());
+    // Doubled, so that a poll of many partitions reserves only a few times.
+    if (memory.coversBytes(neededBytes)
+        || memory.tryReserveBytes(Math.min(2 * neededBytes, getMaxHeldBytes()))) {
+      boundBytes += sizeBytes;
+      return true;
+    }
+    blocked = true;
+    return false;
+  }
+
+  private void addResult(int index, ReadResult result) {
+    reservedBytes += result.batches().length;
+    boolean found = result.status() == ReadResult.Status.DATA;
+    failed |= !found;
+    PartitionData bounds = partitions.get(index);
+    truncated |= found && result.nextOffset() < bounds.endOffset();
+    // After a failed local read, a peer also returns the batches that were applied meanwhile.
+    long endOffset = found ? Math.max(bounds.endOffset(), result.nextOffset()) : bounds.endOffset();
+    setResult(
+        index,
+        new PartitionData(
+            bounds.partitionId(),
+            found ? LogError.NONE : LogError.UNAVAILABLE,
+            bounds.startOffset(),
+            endOffset,
+            result.batches(),
+            null));
   }
 
   /**
@@ -143,7 +205,7 @@ final class PollResponse {
   void setResult(int index, PartitionData data) {
     partitions.set(index, data);
     heldBytes += data.batches().length;
-    if (heldBytes > (long) maxBytes + RecordBatches.MAX_BATCH_BYTES) {
+    if (heldBytes > getMaxHeldBytes()) {
       removeExcessBatches();
     }
   }
@@ -171,7 +233,7 @@ final class PollResponse {
       if (totalBytes > 0
           && sizeBytes > 0
           && (sizeBytes > cursor.maxBytes || totalBytes + sizeBytes > maxBytes)) {
-        partitions.set(i, removeBatches(partitions.get(i)));
+        partitions.set(i, partitions.get(i).withoutBatches());
         deferredCursors.add(cursor);
       } else {
         totalBytes += sizeBytes;
@@ -189,10 +251,5 @@ final class PollResponse {
     cursors.add(cursor);
     partitions.add(data);
     failed |= data.error() != LogError.NONE;
-  }
-
-  private static PartitionData removeBatches(PartitionData data) {
-    return new PartitionData(
-        data.partitionId(), LogError.NONE, data.startOffset(), data.endOffset(), NO_BATCHES, null);
   }
 }

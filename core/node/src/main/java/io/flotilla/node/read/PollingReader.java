@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
+import io.flotilla.common.log.PollMemory;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.context.NodeMetrics;
@@ -39,6 +40,7 @@ final class PollingReader implements LogReader {
     final int maxBytes;
     final long startNanos;
     final long deadlineNanos;
+    final PollMemory memory;
     final Consumer<List<PartitionData>> callback;
 
     /** The outcome of the ReadIndex check of each group, made after the poll began. */
@@ -53,12 +55,17 @@ final class PollingReader implements LogReader {
 
     Scheduler.@Nullable Timer timer;
 
+    /** The attempt whose reads are pending. */
+    @Nullable PollResponse response;
+
     Poll(
         int minBytes,
         int maxBytes,
         long startNanos,
         long maxWaitNanos,
+        PollMemory memory,
         Consumer<List<PartitionData>> callback) {
+      this.memory = memory;
       this.minBytes = minBytes;
       this.maxBytes = maxBytes;
       this.startNanos = startNanos;
@@ -121,15 +128,26 @@ final class PollingReader implements LogReader {
 
   @Override
   public void poll(
-      int minBytes, int maxBytes, long maxWaitNanos, Consumer<List<PartitionData>> callback) {
-    currentPoll = new Poll(minBytes, maxBytes, scheduler.getNanoTime(), maxWaitNanos, callback);
+      int minBytes,
+      int maxBytes,
+      long maxWaitNanos,
+      PollMemory memory,
+      Consumer<List<PartitionData>> callback) {
+    currentPoll =
+        new Poll(minBytes, maxBytes, scheduler.getNanoTime(), maxWaitNanos, memory, callback);
     advancePoll(currentPoll);
   }
 
   @Override
   public void close() {
-    if (currentPoll != null && currentPoll.timer != null) {
-      currentPoll.timer.cancel();
+    if (currentPoll != null) {
+      if (currentPoll.timer != null) {
+        currentPoll.timer.cancel();
+      }
+      if (currentPoll.response != null) {
+        currentPoll.response.discardResults();
+      }
+      currentPoll.memory.releaseBytes();
     }
     currentPoll = null;
     cursors.values().forEach(service::unregisterCursor);
@@ -163,7 +181,8 @@ final class PollingReader implements LogReader {
     if (!isCurrent(poll) || startConfirmations(poll)) {
       return;
     }
-    PollResponse response = new PollResponse(segmentReads, poll.maxBytes);
+    PollResponse response = new PollResponse(segmentReads, poll.maxBytes, poll.memory);
+    poll.response = response;
     List<Cursor> served = new ArrayList<>();
     for (int count = queue.size(); count > 0; count--) {
       Cursor cursor = queue.removeFirst();
@@ -193,6 +212,10 @@ final class PollingReader implements LogReader {
     List<ServingGroup> unconfirmed =
         groups.stream().filter(group -> !poll.confirmations.containsKey(group)).toList();
     poll.pendingConfirmationCount = unconfirmed.size();
+    if (!unconfirmed.isEmpty()) {
+      // A leader without a quorum answers late.
+      poll.memory.releaseBytes();
+    }
     for (ServingGroup group : unconfirmed) {
       group
           .getReplica()
@@ -231,8 +254,9 @@ final class PollingReader implements LogReader {
       response.addBounds(cursor, LogError.OFFSET_OUT_OF_RANGE, partition);
       return CursorState.SERVED;
     }
-    if (cursor.offset < partition.getEndOffset() && response.hasRoom()) {
-      response.addRecords(cursor, group.getReplica(), partition);
+    if (cursor.offset < partition.getEndOffset()
+        && response.hasRoom()
+        && response.tryAddRecords(cursor, group.getReplica(), partition)) {
       return CursorState.SERVED;
     }
     if (!cursor.reported) {
@@ -262,6 +286,11 @@ final class PollingReader implements LogReader {
     if (!isCurrent(poll)) {
       return;
     }
+    poll.response = null;
+    if (response.isBlocked() && !response.hasRecords()) {
+      poll.memory.awaitBytes(response.getMaxHeldBytes(), () -> advancePoll(poll));
+      return;
+    }
     long nowNanos = scheduler.getNanoTime();
     if (!poll.latencyRecorded) {
       // Later passes follow a wait for new records, which is not latency.
@@ -271,7 +300,9 @@ final class PollingReader implements LogReader {
     long remainingNanos = poll.deadlineNanos - nowNanos;
     // An empty response would tell the client that a held partition has no new records.
     boolean mustWait = response.hasHeldCursor() && !response.hasRecords();
-    if ((remainingNanos <= 0 && !mustWait) || response.isSufficient(poll.minBytes)) {
+    if (mustWait
+        ? response.hasError()
+        : remainingNanos <= 0 || response.isSufficient(poll.minBytes)) {
       currentPoll = null;
       List<PartitionData> partitions = response.collectPartitions();
       // A cursor whose records did not fit keeps its turn.
@@ -286,6 +317,7 @@ final class PollingReader implements LogReader {
       poll.callback.accept(partitions);
       return;
     }
+    poll.memory.releaseBytes();
     poll.idle = !response.hasRecords();
     boolean recheck = response.hasRecords() || response.hasHeldCursor();
     poll.timer =

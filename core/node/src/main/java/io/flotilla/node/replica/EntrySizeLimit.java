@@ -34,7 +34,7 @@ final class EntrySizeLimit {
   /**
    * Returns the Raft state of {@code manifest} up to the first uncommitted entry that is larger
    * than a frame, which a leader of release 0.4 or earlier can have written. No other node has that
-   * entry or a later one, so only a sole voter can have committed them.
+   * entry or a later one, so only a sole voter, as after a recovery, can commit them.
    */
   static RaftState removeUnsendableEntries(Manifest manifest) {
     RaftState state = manifest.raftState();
@@ -47,15 +47,14 @@ final class EntrySizeLimit {
     if (keptCount == entries.size()) {
       return state;
     }
-    List<Entry> keptEntries = entries.subList(0, keptCount);
     Configuration configuration = state.configuration();
-    for (Entry entry : keptEntries) {
-      if (entry.payload() instanceof Payload.ConfigurationChange change) {
+    for (int position = 0; position < entries.size(); position++) {
+      if (entries.get(position).payload() instanceof Payload.ConfigurationChange change) {
         configuration = change.configuration();
       }
-    }
-    if (configuration.hasQuorum(manifest.member()::equals)) {
-      return state;
+      if (position >= keptCount && configuration.hasQuorum(manifest.member()::equals)) {
+        return state;
+      }
     }
     LOGGER.warn(
         "Discarding uncommitted entries, the first of which exceeds a frame: groupId={} firstIndex={} entryCount={}",
@@ -67,7 +66,7 @@ final class EntrySizeLimit {
         state.snapshotIndex(),
         state.snapshotTerm(),
         state.configuration(),
-        keptEntries,
+        entries.subList(0, keptCount),
         state.snapshotLeadershipId());
   }
 }

@@ -94,7 +94,7 @@ public final class AgeDriver {
       return;
     }
     checkedElapsedMillis = elapsedMillis;
-    if (isStepDue(elapsedMillis)) {
+    if (replica.isLeading() && isStepDue(elapsedMillis)) {
       proposing = true;
       replica.propose(new GroupCommand.AdvanceAges(elapsedMillis).encode(), _ -> proposing = false);
     }
@@ -134,9 +134,12 @@ public final class AgeDriver {
   }
 
   private boolean isStepDue(long elapsedMillis) {
-    for (Topic topic : clusterInfo.listTopics()) {
-      if (elapsedMillis >= getStepIntervalMillis(topic) && hasRecords(topic)) {
-        return true;
+    for (OwnedPartition partition : state.get().getPartitions()) {
+      if (partition.getEndOffset() > partition.getStartOffset()) {
+        Topic topic = clusterInfo.findTopicOfPartition(partition.getPartitionId());
+        if (topic != null && elapsedMillis >= getStepIntervalMillis(topic)) {
+          return true;
+        }
       }
     }
     return false;
@@ -149,15 +152,5 @@ public final class AgeDriver {
       limitMillis = Math.min(limitMillis, topic.getLongSetting(TopicSetting.DELETE_RETENTION_MS));
     }
     return Math.min(MAX_STEP_INTERVAL_MILLIS, limitMillis / STEPS_PER_AGE_LIMIT);
-  }
-
-  private boolean hasRecords(Topic topic) {
-    for (int partitionId : topic.partitionIds()) {
-      OwnedPartition partition = state.get().findPartition(partitionId);
-      if (partition != null && partition.getEndOffset() > partition.getStartOffset()) {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -14,13 +14,11 @@ import io.flotilla.partition.GroupState;
 import io.flotilla.partition.OwnedPartition;
 import io.flotilla.partition.RetentionPolicy;
 import io.flotilla.storage.segment.ActiveSegment;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.flotilla.storage.segment.SegmentStore;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.UUID;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,11 +40,13 @@ public final class RetentionDriver {
   /** Each entry waits for the previous one, which takes long in an overloaded group. */
   private static final int MAX_ENTRIES_PER_CHECK = 8;
 
-  private record Candidate(UUID topicId, int partitionId) {}
+  /** The seal of a move lists all segments of its partition, and must fit into a log entry. */
+  private static final int MAX_PARTITION_SEGMENT_COUNT = 100_000;
 
   private final Scheduler scheduler;
   private final NodeTuning tuning;
   private final ClusterInfo clusterInfo;
+  private final SegmentStore store;
   private final Replica replica;
   private final Supplier<GroupState> state;
   private final AgeDriver ages;
@@ -60,6 +60,7 @@ public final class RetentionDriver {
       Scheduler scheduler,
       NodeTuning tuning,
       ClusterInfo clusterInfo,
+      SegmentStore store,
       Replica replica,
       Supplier<GroupState> state,
       AgeDriver ages,
@@ -67,6 +68,7 @@ public final class RetentionDriver {
     this.scheduler = scheduler;
     this.tuning = tuning;
     this.clusterInfo = clusterInfo;
+    this.store = store;
     this.replica = replica;
     this.state = state;
     this.ages = ages;
@@ -81,21 +83,15 @@ public final class RetentionDriver {
     lastCheckNanos = scheduler.getNanoTime();
     checkCount++;
     expiring = true;
-    List<Candidate> candidates = new ArrayList<>();
+    List<Integer> candidates = new ArrayList<>();
     var search = new SlicedWork(scheduler);
-    for (Topic topic : clusterInfo.listTopics()) {
-      if (isPurgeDue()
-          || !topic.retention().equals(Retention.FOREVER)
-          || !topic.settings().isEmpty()) {
-        search.addLoop(
-            IntArrayList.wrap(topic.partitionIds()),
-            partitionId -> {
-              if (findExpiry(topic, partitionId) != null) {
-                candidates.add(new Candidate(topic.topicId(), partitionId));
-              }
-            });
-      }
-    }
+    search.addLoop(
+        state.get().getPartitions(),
+        partition -> {
+          if (findExpiry(partition.getPartitionId()) != null) {
+            candidates.add(partition.getPartitionId());
+          }
+        });
     search.addStep(
         () -> {
           batchSize =
@@ -109,7 +105,7 @@ public final class RetentionDriver {
     return checkCount % CHECKS_PER_PURGE == 0;
   }
 
-  private void expireCandidates(List<Candidate> candidates) {
+  private void expireCandidates(List<Integer> candidates) {
     expiring = !candidates.isEmpty() && replica.isLeading();
     if (expiring) {
       // The local limits can be outdated, and a deletion cannot be undone.
@@ -118,9 +114,9 @@ public final class RetentionDriver {
     }
   }
 
-  private void proposeExpiries(List<Candidate> candidates) {
+  private void proposeExpiries(List<Integer> candidates) {
     int endIndex = Math.min(candidates.size(), batchSize);
-    List<Candidate> remaining = candidates.subList(endIndex, candidates.size());
+    List<Integer> remaining = candidates.subList(endIndex, candidates.size());
     List<GroupCommand.Expiry> expiries = findExpiries(candidates.subList(0, endIndex));
     if (state.get().getRecovery().isSuspended()) {
       expiring = false;
@@ -133,24 +129,18 @@ public final class RetentionDriver {
     }
   }
 
-  private List<GroupCommand.Expiry> findExpiries(List<Candidate> candidates) {
-    Map<UUID, List<Candidate>> candidatesByTopic =
-        candidates.stream().collect(Collectors.groupingBy(Candidate::topicId));
-    List<GroupCommand.Expiry> expiries = new ArrayList<>();
-    for (Topic topic : clusterInfo.listTopics()) {
-      for (Candidate candidate : candidatesByTopic.getOrDefault(topic.topicId(), List.of())) {
-        GroupCommand.Expiry expiry = findExpiry(topic, candidate.partitionId);
-        if (expiry != null) {
-          expiries.add(expiry);
-        }
-      }
-    }
-    return expiries;
+  private List<GroupCommand.Expiry> findExpiries(List<Integer> partitionIds) {
+    return partitionIds.stream().map(this::findExpiry).flatMap(Stream::ofNullable).toList();
   }
 
-  private GroupCommand.@Nullable Expiry findExpiry(Topic topic, int partitionId) {
+  private GroupCommand.@Nullable Expiry findExpiry(int partitionId) {
+    Topic topic = clusterInfo.findTopicOfPartition(partitionId);
     OwnedPartition partition = state.get().findPartition(partitionId);
-    if (partition == null) {
+    if (topic == null
+        || partition == null
+        || (!isPurgeDue()
+            && topic.retention().equals(Retention.FOREVER)
+            && topic.settings().isEmpty())) {
       return null;
     }
     // Only the source of an import decides which records exist, and imports raise the start offset.
@@ -185,12 +175,16 @@ public final class RetentionDriver {
     if (active == null || topic.settings().isEmpty()) {
       return false;
     }
-    long maxAgeMillis = topic.getLongSetting(TopicSetting.SEGMENT_MS);
+    // Each segment takes heap, so the settings that only make segments smaller yield to a limit.
+    boolean hasRoom =
+        store.getSegmentCount() < tuning.maxSegmentCount()
+            && partition.getClosedSegments().size() < MAX_PARTITION_SEGMENT_COUNT;
+    long maxAgeMillis = hasRoom ? topic.getLongSetting(TopicSetting.SEGMENT_MS) : Long.MAX_VALUE;
     if (topic.isCompacted()) {
       maxAgeMillis =
           Math.min(maxAgeMillis, topic.getLongSetting(TopicSetting.MAX_COMPACTION_LAG_MS));
     }
-    return active.getSizeBytes() >= topic.getLongSetting(TopicSetting.SEGMENT_BYTES)
+    return (hasRoom && active.getSizeBytes() >= topic.getLongSetting(TopicSetting.SEGMENT_BYTES))
         || partition.hasActiveRecordsBelow(ages.getExpiredEndOffset(partition, maxAgeMillis));
   }
 }

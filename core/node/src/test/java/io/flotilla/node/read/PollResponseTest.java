@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader.PartitionData;
+import io.flotilla.common.log.PollMemory;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
@@ -12,7 +13,9 @@ class PollResponseTest {
 
   @Test
   void batchesThatCannotBeSentAreDroppedAsTheyArrive() {
-    var response = new PollResponse(/* context= */ null, /* maxBytes= */ 128 << 10);
+    var response =
+        new PollResponse(
+            /* context= */ null, /* maxBytes= */ 128 << 10, PollMemory.createUnlimited());
     for (int partitionId = 0; partitionId < PARTITION_COUNT; partitionId++) {
       response.addError(new Cursor(/* reader= */ null, partitionId), LogError.NONE, null);
     }

@@ -15,7 +15,9 @@ final class PositionHints {
 
   private int nextIndex;
 
-  /** Returns the position of the batch whose base offset is {@code offset}, or {@link #UNKNOWN}. */
+  /**
+   * Returns the position of the first batch that ends above {@code offset}, or {@link #UNKNOWN}.
+   */
   long findPosition(long offset) {
     for (int i = 0; i < pairs.length; i += 2) {
       // No read ends at position 0, so 0 marks an unused pair.

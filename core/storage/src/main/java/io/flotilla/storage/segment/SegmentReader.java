@@ -74,6 +74,25 @@ final class SegmentReader {
     corruptionListener.accept(extent);
   }
 
+  /** Returns the position of the batch of {@code offset}, or an earlier one if that is on disk. */
+  long findStartPosition(StoredSegment segment, ActiveSegment active, long offset) {
+    long position = segment.hints.findPosition(offset);
+    if (position != PositionHints.UNKNOWN) {
+      return position;
+    }
+    long scanPosition = active.findScanPosition(offset);
+    if (scanPosition < segment.tail.getStartPosition()) {
+      return scanPosition;
+    }
+    position =
+        selectBuffered(segment, scanPosition, scanPosition, offset, ANY_TIMESTAMP, 0).position();
+    if (position > scanPosition) {
+      // Saves the following read the same scan.
+      segment.hints.addBoundary(offset, position);
+    }
+    return position;
+  }
+
   /** Returns the batches from {@code offset}, or null if they are not all in the tail buffer. */
   @Nullable ReadResult readTail(
       StoredSegment segment, ActiveSegment active, long offset, int maxBytes) {

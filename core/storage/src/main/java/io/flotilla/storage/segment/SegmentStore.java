@@ -238,6 +238,10 @@ public final class SegmentStore {
     return totalBytes;
   }
 
+  public int getSegmentCount() {
+    return segments.size();
+  }
+
   /**
    * Returns an array of at least {@code minBytes} in which a writer can prepare its bytes, until
    * the next call. All writers share it, because it keeps the size of the largest batch.
@@ -490,6 +494,16 @@ public final class SegmentStore {
     } else {
       readBatches(active.capture(), offset, maxBytes, callback);
     }
+  }
+
+  /**
+   * Returns an upper bound of the bytes from the batch of {@code offset} to the end of {@code
+   * active}, without I/O. It is exact if they are in memory.
+   */
+  public long getRemainingBytes(ActiveSegment active, long offset) {
+    StoredSegment segment = findComplete(active.getId(), active.getSizeBytes());
+    return active.getSizeBytes()
+        - (segment == null ? 0 : reader.findStartPosition(segment, active, offset));
   }
 
   /** Like {@link #readBatches(ActiveSegment, long, int, Consumer)}. */

@@ -156,7 +156,7 @@ public record Request(
    * for Produce, which is pipelined.
    */
   public void sendResponse(int expectedBodyBytes, Consumer<ByteBuf> bodyWriter) {
-    // A Fetch has waited for the budget of its event loop before it read.
+    // A Fetch has waited for its budgets before it read.
     client.memory.reserveResponse(
         api == Api.FETCH ? 0 : expectedBodyBytes,
         () -> writeResponse(expectedBodyBytes, bodyWriter));

@@ -1,8 +1,8 @@
 package io.flotilla.kafka.api;
 
+import io.flotilla.common.runtime.SharedBudget;
+import io.flotilla.common.runtime.SharedBudget.Reservation;
 import io.flotilla.kafka.network.Connection;
-import io.flotilla.kafka.network.SharedBudget;
-import io.flotilla.kafka.network.SharedBudget.Reservation;
 import io.flotilla.kafka.network.SharedBudgets;
 import io.flotilla.kafka.protocol.Api;
 import java.util.ArrayList;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestMemory {
   /** A response of at most this size needs no reservation. */
-  static final int UNBUDGETED_RESPONSE_BYTES = 16 * 1024;
+  public static final int UNBUDGETED_RESPONSE_BYTES = 16 * 1024;
 
   /** Heartbeats, and the requests of a client with few partitions, never wait. */
   private static final int UNBUDGETED_HEAP_BYTES = 32 * 1024;
@@ -151,6 +151,13 @@ public final class RequestMemory {
           responseReservation = reservation;
           connection.runInTurn(step);
         });
+  }
+
+  /** Takes over the granted {@code reservation}, which stands for the next response. */
+  public void setResponseReservation(Reservation reservation) {
+    responseReservation = reservation;
+    reservations.add(reservation);
+    releaseIfAbandoned();
   }
 
   /** Ends the request, and returns the reservation of its response, which the caller must end. */

@@ -22,7 +22,6 @@ import io.flotilla.kafka.auth.Authenticator;
 import io.flotilla.kafka.auth.PolicyMonitor;
 import io.flotilla.kafka.auth.SaslHandler;
 import io.flotilla.kafka.fetch.FetchHandler;
-import io.flotilla.kafka.fetch.FetchResultGate;
 import io.flotilla.kafka.fetch.FetchState;
 import io.flotilla.kafka.fetch.ListOffsetsHandler;
 import io.flotilla.kafka.fetch.OffsetForLeaderEpochHandler;
@@ -83,7 +82,6 @@ public final class ApiHandlers {
     }
     var policyMonitor = new PolicyMonitor(backend);
     var validator = new ProduceValidator(validationExecutor, limits);
-    var resultGate = new FetchResultGate();
     return (connection, previousProcessor) -> {
       var predecessor = (RequestDispatcher) previousProcessor;
       ClientProfile profile =
@@ -95,8 +93,7 @@ public final class ApiHandlers {
               topicResolver,
               sessionPartitionPermits,
               waitingPartitionPermits,
-              resultGate,
-              new FetchState(connection::getResponseBudget, limits.maxFetchBytes()));
+              new FetchState(limits.maxFetchBytes()));
       return new RequestDispatcher(
           client,
           handlers,

@@ -6,15 +6,14 @@ import java.util.function.LongSupplier;
 /**
  * The size limit of one connection's next Fetch response.
  *
- * <p>Clients ask for up to 50 MB and mostly wait for a few hundred bytes, so reserving what they
- * ask for would exhaust the response budget. Instead the allowance follows the size of the recent
- * responses: it stays at the minimum for a tail reader and grows quickly for a history reader.
+ * <p>Clients ask for up to 50 MB and mostly wait for a few hundred bytes, and a poll that waits for
+ * memory reserves its whole limit. Instead the allowance follows the size of the recent responses:
+ * it stays at the minimum for a tail reader and grows quickly for a history reader.
  *
  * <p>A client has one Fetch in flight, so it gets one response per round trip and poll. The maximum
  * grows with that delay, or a distant reader could not follow a busy leader.
  */
 final class FetchAllowance {
-  /** Granted without a reservation. */
   static final int MIN_BYTES = 128 * 1024;
 
   private static final int GROWTH_FACTOR = 4;

@@ -2,11 +2,14 @@ package io.flotilla.kafka.fetch;
 
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.LogReader;
+import io.flotilla.common.log.PollMemory;
 import io.flotilla.common.log.Topic;
+import io.flotilla.common.runtime.SharedBudget;
 import io.flotilla.common.security.Permission;
 import io.flotilla.kafka.api.ApiHandler;
 import io.flotilla.kafka.api.Backend;
 import io.flotilla.kafka.api.Request;
+import io.flotilla.kafka.api.RequestMemory;
 import io.flotilla.kafka.api.TopicLookup;
 import io.flotilla.kafka.api.TopicResolver;
 import io.flotilla.kafka.network.Connection;
@@ -15,6 +18,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -45,7 +49,6 @@ public final class FetchHandler implements ApiHandler {
   private final TopicResolver topicResolver;
   private final Semaphore sessionPartitionPermits;
   private final Semaphore waitingPartitionPermits;
-  private final FetchResultGate resultGate;
   private final FetchState state;
 
   public FetchHandler(
@@ -53,9 +56,7 @@ public final class FetchHandler implements ApiHandler {
       TopicResolver topicResolver,
       Semaphore sessionPartitionPermits,
       Semaphore waitingPartitionPermits,
-      FetchResultGate resultGate,
       FetchState state) {
-    this.resultGate = resultGate;
     this.state = state;
     this.waitingPartitionPermits = waitingPartitionPermits;
     this.backend = backend;
@@ -223,7 +224,7 @@ public final class FetchHandler implements ApiHandler {
       return;
     }
     MemoryBudget responseBudget = request.getConnection().getResponseBudget();
-
+    // That budget has the responses with few records, which can still name many partitions.
     if (responseBudget.isExhausted() && !state.readingTail) {
       responseBudget.addWaiter(
           () -> request.runIfOpen(() -> pollSession(request, fetch, session, response)));
@@ -234,33 +235,33 @@ public final class FetchHandler implements ApiHandler {
     int maxWaitMillis =
         requestedWaitMillis > 0 && session.tryPermitWait() ? requestedWaitMillis : 0;
     int pauseMillis = Math.min(requestedWaitMillis - maxWaitMillis, MAX_PAUSE_MILLIS);
-    int requestedBytes =
-        responseBudget.isExhausted()
-            ? Math.min(fetch.maxBytes(), FetchResultGate.UNLIMITED_BYTES)
-            : fetch.maxBytes();
-    int maxBytes = state.startPoll(requestedBytes, maxWaitMillis);
+    int maxBytes = state.startPoll(fetch.maxBytes(), maxWaitMillis);
     int minBytes = Math.clamp(fetch.minBytes(), 0, Math.max(1, maxBytes));
 
     long maxWaitNanos = TimeUnit.MILLISECONDS.toNanos(maxWaitMillis);
     Connection connection = request.getConnection();
-    FetchResultGate.ResultConsumer sender =
-        (results, budgeted) ->
-            request.runIfOpen(
-                () -> {
-                  state.readingTail = !budgeted;
-                  state.caughtUp = FetchState.isCaughtUp(results, maxBytes);
-                  sendResults(request, session, response, results);
-                  if (pauseMillis > 0 && response.getBatchBytes() == 0) {
-                    pauseConnection(connection, pauseMillis);
-                  }
-                });
+    PollMemory memory = connection.createPollMemory(RequestMemory.UNBUDGETED_RESPONSE_BYTES);
+    Consumer<List<LogReader.PartitionData>> sender =
+        results -> {
+          SharedBudget.Reservation reservation = memory.takeReservation(results);
+          connection.submitFromNodeThread(
+              () -> {
+                if (reservation != null) {
+                  request.client().memory.setResponseReservation(reservation);
+                }
+                request.runIfOpen(
+                    () -> {
+                      state.readingTail = reservation == null;
+                      state.caughtUp = FetchState.isCaughtUp(results, maxBytes);
+                      sendResults(request, session, response, results);
+                      if (pauseMillis > 0 && response.getBatchBytes() == 0) {
+                        pauseConnection(connection, pauseMillis);
+                      }
+                    });
+              });
+        };
     connection.submitToNodeThread(
-        () ->
-            session.pollReader(
-                minBytes,
-                maxBytes,
-                maxWaitNanos,
-                results -> resultGate.passResults(connection, results, sender)));
+        () -> session.pollReader(minBytes, maxBytes, maxWaitNanos, memory, sender));
     if (maxWaitMillis > 0) {
       request.client().memory.releaseAfterSubmittedTasks();
     }

@@ -5,6 +5,7 @@ import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.PartitionService;
+import io.flotilla.common.log.PollMemory;
 import io.flotilla.common.log.Topic;
 import io.flotilla.kafka.api.TopicLookup;
 import io.flotilla.kafka.network.Connection;
@@ -175,6 +176,7 @@ final class FetchSession {
       int minBytes,
       int maxBytes,
       long maxWaitNanos,
+      PollMemory memory,
       Consumer<List<LogReader.PartitionData>> callback) {
     PartitionService service = serviceSelector.get();
     if (reader == null) {
@@ -196,7 +198,7 @@ final class FetchSession {
     if (large) {
       changedPositions.trimToSize();
     }
-    reader.poll(minBytes, maxBytes, maxWaitNanos, callback);
+    reader.poll(minBytes, maxBytes, maxWaitNanos, memory, callback);
   }
 
   void close() {

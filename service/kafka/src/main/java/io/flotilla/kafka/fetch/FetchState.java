@@ -4,13 +4,11 @@ import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader.PartitionData;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.kafka.api.TopicLookup;
-import io.flotilla.kafka.network.MemoryBudget;
 import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The fetch session of one connection, and the memory of its next response. */
+/** The fetch session of one connection, and the size limit of its next response. */
 public final class FetchState {
   /**
    * Read first by the next full request, so that a client without a session starves no partition.
@@ -25,17 +23,12 @@ public final class FetchState {
    */
   boolean caughtUp;
 
-  private final Supplier<MemoryBudget> responseBudgets;
   private final FetchAllowance allowance;
   private @Nullable FetchSession session;
-  private MemoryBudget responseBudget;
-  private long reservedBytes;
   private boolean longPolling;
   private long pollStartNanos;
 
-  public FetchState(Supplier<MemoryBudget> responseBudgets, int maxFetchBytes) {
-    this.responseBudgets = responseBudgets;
-    responseBudget = responseBudgets.get();
+  public FetchState(int maxFetchBytes) {
     allowance = new FetchAllowance(maxFetchBytes);
   }
 
@@ -59,18 +52,11 @@ public final class FetchState {
     return longPolling;
   }
 
-  /** Reserves memory for a poll, and returns its byte limit. */
+  /** Returns the byte limit of the poll. */
   int startPoll(int requestedBytes, int maxWaitMillis) {
     longPolling = maxWaitMillis > 0;
     pollStartNanos = System.nanoTime();
-    responseBudget = responseBudgets.get();
-    int desiredBytes = Math.clamp(requestedBytes, 0, allowance.getBytes());
-    // Half of what is left at most, so that waiting polls alone never exhaust the budget.
-    reservedBytes =
-        Math.clamp(
-            desiredBytes - FetchAllowance.MIN_BYTES, 0L, responseBudget.getAvailableBytes() / 2);
-    responseBudget.charge(reservedBytes);
-    return (int) Math.min(desiredBytes, FetchAllowance.MIN_BYTES + reservedBytes);
+    return Math.clamp(requestedBytes, 0, allowance.getBytes());
   }
 
   /**
@@ -101,8 +87,6 @@ public final class FetchState {
 
   void finishPoll(long returnedBytes, LongSupplier roundTripNanos) {
     longPolling = false;
-    responseBudget.release(reservedBytes);
-    reservedBytes = 0;
     allowance.recordResponse(
         returnedBytes, () -> System.nanoTime() - pollStartNanos + roundTripNanos.getAsLong());
   }

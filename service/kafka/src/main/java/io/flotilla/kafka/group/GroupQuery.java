@@ -2,10 +2,10 @@ package io.flotilla.kafka.group;
 
 import io.flotilla.common.consumer.GroupError;
 import io.flotilla.common.consumer.GroupResult;
+import io.flotilla.common.runtime.SharedBudget;
 import io.flotilla.common.security.Permission;
 import io.flotilla.kafka.api.Request;
 import io.flotilla.kafka.group.GroupDispatcher.GroupCall;
-import io.flotilla.kafka.network.SharedBudget;
 import io.flotilla.kafka.protocol.InvalidRequestException;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,7 +1,9 @@
 package io.flotilla.kafka.network;
 
+import io.flotilla.common.log.PollMemory;
 import io.flotilla.common.log.RequestSender;
 import io.flotilla.common.quota.ClientIdentity;
+import io.flotilla.common.runtime.SharedBudget;
 import io.flotilla.kafka.protocol.Api;
 import io.flotilla.kafka.protocol.InvalidRequestException;
 import io.flotilla.kafka.quota.ClientQuotas;
@@ -160,6 +162,15 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   public MemoryBudget getResponseBudget() {
     return account.responseBudget;
+  }
+
+  /** Returns the memory of a poll whose records above {@code unbudgetedBytes} are budgeted. */
+  public PollMemory createPollMemory(int unbudgetedBytes) {
+    return new PollMemory(
+        group.sharedBudgets.fetchedRecords(),
+        account.getIdentity(),
+        unbudgetedBytes,
+        task -> BurstQueue.submitUnlessStopped(group.nodeThread, task));
   }
 
   public ClientAccount getAccount() {
@@ -525,7 +536,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         (holdsRequestBudget
                 || account.responseBudget.isExhausted()
                 || (responses.hasReservation()
-                    && group.sharedBudgets.largeResponses().hasWaiters()))
+                    && (group.sharedBudgets.largeResponses().hasWaiters()
+                        || group
+                            .sharedBudgets
+                            .fetchedRecords()
+                            .isExhaustedBy(account.getIdentity()))))
             && responses.isBlockedSince(cutoffNanos);
     if (stalledSending || stalledReading) {
       closeWithReason(

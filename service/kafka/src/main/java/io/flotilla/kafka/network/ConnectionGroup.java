@@ -182,7 +182,8 @@ public final class ConnectionGroup {
     if (incompleteRequestBudget.isContended()
         || controlFrameBudget.isContended()
         || responseBudget.isContended()
-        || sharedBudgets.largeResponses().hasWaiters()) {
+        || sharedBudgets.largeResponses().hasWaiters()
+        || sharedBudgets.fetchedRecords().isExhausted()) {
       long cutoffNanos = System.nanoTime() - limits.stallTimeout().toNanos();
       for (Connection connection : List.copyOf(connections)) {
         connection.closeIfStalledSince(cutoffNanos);

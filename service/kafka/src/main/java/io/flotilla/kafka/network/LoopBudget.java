@@ -19,10 +19,6 @@ final class LoopBudget {
     this.capacityBytes = capacityBytes;
   }
 
-  long getCapacityBytes() {
-    return capacityBytes;
-  }
-
   long getFreeBytes() {
     return capacityBytes - usedBytes;
   }

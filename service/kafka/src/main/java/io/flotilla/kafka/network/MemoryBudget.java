@@ -16,16 +16,6 @@ public final class MemoryBudget {
     return usedBytes >= total.getFreeBytes();
   }
 
-  /** Returns the capacity for all clients together. Can be called on any thread. */
-  public long getCapacityBytes() {
-    return total.getCapacityBytes();
-  }
-
-  /** Returns the charge that would exhaust this share. */
-  public long getAvailableBytes() {
-    return Math.max(0, (total.getFreeBytes() - usedBytes) / 2);
-  }
-
   public void charge(long bytes) {
     usedBytes += bytes;
     total.charge(bytes);

@@ -1,5 +1,6 @@
 package io.flotilla.kafka.network;
 
+import io.flotilla.common.runtime.SharedBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

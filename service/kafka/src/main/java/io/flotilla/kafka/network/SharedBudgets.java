@@ -1,5 +1,7 @@
 package io.flotilla.kafka.network;
 
+import io.flotilla.common.runtime.SharedBudget;
+
 /**
  * The node-wide budgets of requests other than Produce. A request takes at most one of the first
  * three, then some of the next three, which it holds while it waits for no other, and then the
@@ -12,6 +14,8 @@ package io.flotilla.kafka.network;
  * @param remoteTimestampBatches those that they read from other nodes, which can be unreachable
  * @param copiedState what requests copy from consumer groups and partitions
  * @param largeResponses unwritten responses, other than those of Produce and Fetch
+ * @param fetchedRecords the records of Fetch responses, from before their read until they are
+ *     written. A Fetch takes it last.
  * @param turns of the expensive requests, which get theirs before any reservation
  */
 public record SharedBudgets(
@@ -22,6 +26,7 @@ public record SharedBudgets(
     SharedBudget remoteTimestampBatches,
     SharedBudget copiedState,
     SharedBudget largeResponses,
+    SharedBudget fetchedRecords,
     TurnQueues turns) {
   public static SharedBudgets createBudgets(ConnectionLimits limits) {
     long capacityBytes = limits.budgetBytes() / 2;
@@ -33,6 +38,7 @@ public record SharedBudgets(
         new SharedBudget(capacityBytes),
         new SharedBudget(capacityBytes),
         new SharedBudget(capacityBytes),
+        new SharedBudget(limits.budgetBytes()),
         new TurnQueues());
   }
 }

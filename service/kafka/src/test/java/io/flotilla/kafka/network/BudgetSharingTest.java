@@ -2,6 +2,7 @@ package io.flotilla.kafka.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.common.runtime.SharedBudget;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

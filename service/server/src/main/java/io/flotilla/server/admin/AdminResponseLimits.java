@@ -1,7 +1,7 @@
 package io.flotilla.server.admin;
 
 import io.flotilla.common.log.ClusterView;
-import io.flotilla.kafka.network.SharedBudget;
+import io.flotilla.common.runtime.SharedBudget;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;

@@ -21,7 +21,10 @@ final class FrameQueue {
 
   private static final int NOT_STARTED = -1;
 
+  private record Waiter(byte[] lastFrame, Runnable callback) {}
+
   private final ArrayDeque<byte[]> frames = new ArrayDeque<>();
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private long queuedBytes;
 
   /** The encoded content bytes of the first frame, once its header is encoded. */
@@ -52,12 +55,25 @@ final class FrameQueue {
     queuedBytes += HEADER_BYTES + frame.length;
   }
 
+  /** Runs {@code callback} when the present frames have been taken or cleared. */
+  void awaitRemoval(Runnable callback) {
+    if (frames.isEmpty()) {
+      callback.run();
+    } else {
+      waiters.add(new Waiter(frames.getLast(), callback));
+    }
+  }
+
   void clear() {
     frames.clear();
+    while (!waiters.isEmpty()) {
+      waiters.remove().callback.run();
+    }
     queuedBytes = 0;
     framePosition = NOT_STARTED;
   }
 
+  @SuppressWarnings("ReferenceEquality") // A waiter names its frame by identity.
   ByteBuf takeChunk(ByteBufAllocator allocator) {
     int capacity = (int) Math.min(queuedBytes, CHUNK_BYTES);
     ByteBuf chunk = allocator.directBuffer(capacity, capacity);
@@ -73,6 +89,9 @@ final class FrameQueue {
       if (framePosition == frame.length) {
         frames.remove();
         framePosition = NOT_STARTED;
+        while (!waiters.isEmpty() && waiters.element().lastFrame == frame) {
+          waiters.remove().callback.run();
+        }
       }
     }
     queuedBytes -= chunk.readableBytes();

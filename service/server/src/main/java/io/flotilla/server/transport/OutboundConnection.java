@@ -82,6 +82,10 @@ final class OutboundConnection implements Connector.Callback {
     return true;
   }
 
+  void awaitSent(Runnable callback) {
+    queue.awaitRemoval(callback);
+  }
+
   /** Closes the connection permanently if no frame was sent since the previous call. */
   boolean closeIfIdle() {
     if (used || !queue.isEmpty() || state == State.CONNECTING) {

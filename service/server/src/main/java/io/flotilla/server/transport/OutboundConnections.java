@@ -54,6 +54,15 @@ final class OutboundConnections {
     }
   }
 
+  void awaitSent(String address, Lane lane, Runnable callback) {
+    OutboundConnection connection = connections.getOrDefault(lane, Map.of()).get(address);
+    if (connection == null) {
+      callback.run();
+    } else {
+      connection.awaitSent(callback);
+    }
+  }
+
   /** Callable from any thread. */
   long getDroppedFrameCount() {
     return droppedFrameCount.get();

@@ -112,6 +112,16 @@ public final class PeerTransport implements Transport, AutoCloseable {
   }
 
   @Override
+  public void awaitSent(String address, Lane lane, Runnable callback) {
+    Runnable completion = () -> nodeThread.execute(callback);
+    if (lane == Lane.BULK) {
+      bulkThread.execute(() -> bulkConnections.awaitSent(address, lane, completion));
+    } else {
+      connections.awaitSent(address, lane, completion);
+    }
+  }
+
+  @Override
   public void setListener(Listener listener) {
     this.listener = listener;
   }

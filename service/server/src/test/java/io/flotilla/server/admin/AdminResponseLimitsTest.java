@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.Topic;
-import io.flotilla.kafka.network.SharedBudget;
+import io.flotilla.common.runtime.SharedBudget;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;

@@ -9,6 +9,7 @@ import io.flotilla.common.log.LogReader;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +79,21 @@ final class ReadScenarioTest extends ScenarioBase {
 
     assertPollIsRefused(reader);
     cluster.waitUntil(() -> !client.findLeader().equals(leader));
+  }
+
+  @Test
+  void deposedLeaderDoesNotAnswerPollWithoutMinBytesAsEmpty() {
+    SimulatedNode leader = cluster.waitForLeader(SOURCE);
+    LogReader reader = openReaderAtEnd(leader);
+    cluster.isolateNode(leader);
+    client.appendBatches(1);
+    var poll = new CompletableFuture<List<LogReader.PartitionData>>();
+
+    reader.poll(/* minBytes= */ 0, 1 << 20, /* maxWaitNanos= */ 0, poll::complete);
+
+    assertThat(cluster.waitForResult(poll))
+        .extracting(LogReader.PartitionData::error)
+        .containsExactly(LogError.NOT_LEADER);
   }
 
   @Test

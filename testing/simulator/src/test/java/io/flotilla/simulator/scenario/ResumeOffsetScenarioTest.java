@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
+import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulator.checker.ProducedBatch;
@@ -49,6 +50,23 @@ final class ResumeOffsetScenarioTest extends RecoveredHistoryScenarioBase {
     client.appendBatches(1);
 
     assertThat(RecordBatches.getBaseOffset(cluster.waitForResult(poll).getFirst().batches(), 0))
+        .isEqualTo(FIRST_RESUME_OFFSET);
+  }
+
+  @Test
+  void forwardedPollInFinalGapWaits() {
+    long lostEndOffset = loseAppendsAndRecover();
+    resumePartitions();
+    waitForVoters(SOURCE);
+    LogService service = cluster.waitForLeader(DESTINATION).findNode().getLogService();
+    LogReader reader = service.createForwardingService(_ -> false).openReader();
+    reader.setPosition(client.getPartitionId(), lostEndOffset, 1, LogService.ANY_LEADER_EPOCH);
+
+    var poll = client.startPoll(reader, ofSeconds(1));
+    cluster.runFor(ofMillis(500));
+
+    assertThat(poll).isNotDone();
+    assertThat(RecordBatches.getEndOffset(cluster.waitForResult(poll).getFirst().batches(), 0))
         .isEqualTo(FIRST_RESUME_OFFSET);
   }
 

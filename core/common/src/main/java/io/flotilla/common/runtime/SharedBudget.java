@@ -1,4 +1,4 @@
-package io.flotilla.kafka.network;
+package io.flotilla.common.runtime;
 
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -8,9 +8,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts bytes of one kind for all event loops. Like a {@link MemoryBudget}, it admits work while
- * any capacity is left, so one reservation can exceed it. Beside the client that holds the most,
- * the others can always use half of the capacity. Thread-safe.
+ * Counts bytes of one kind for all threads. It admits work while any capacity is left, so one
+ * reservation can exceed it. Beside the client that holds the most, the others can always use half
+ * of the capacity. Thread-safe.
  *
  * <p>Waiting clients take turns. Both the clients and each one's reservations are granted
  * alternately from both ends of their queue. So each is granted in bounded time, and a backlog of
@@ -98,6 +98,31 @@ public final class SharedBudget {
 
   public synchronized boolean hasWaiters() {
     return !waitingHolders.isEmpty();
+  }
+
+  public synchronized boolean isExhausted() {
+    return usedBytes >= capacityBytes;
+  }
+
+  /**
+   * Returns whether the budget is exhausted, and {@code client} counts as a cause: it holds the
+   * most, or a client other than the one that does is waiting.
+   */
+  public synchronized boolean isExhaustedBy(Object client) {
+    return isExhausted()
+        && largestHolder != null
+        && (largestHolder.client.equals(client)
+            || waitingHolders.size() > (waitingHolders.contains(largestHolder) ? 1 : 0));
+  }
+
+  /** Returns null instead of a reservation that would have to wait. */
+  public synchronized @Nullable Reservation tryReserveBytes(Object client, long sizeBytes) {
+    Reservation reservation = reserveBytes(client, sizeBytes, _ -> {});
+    if (reservation.charged) {
+      return reservation;
+    }
+    reservation.release();
+    return null;
   }
 
   /**

@@ -1,0 +1,36 @@
+# One batch of 1 MB for many consumers exhausted a heap, or collapsed the leader's reads
+
+**Found by** three model-made tests of release 0.4 at its limits.
+
+| Load | Release 0.4 | Now |
+| --- | --- | --- |
+| 2,000 librdkafka consumers follow one partition, heaps of 2 GiB | 1,443 lacked the record after 20 s; 44 times the bytes read; elections | All have it after 4.7 s; each byte read once; no election |
+| 600 kafkajs consumers of three leaders, 256 MiB | `OutOfMemoryError` | About 3.5 s per record; 1.2 to 1.4 times the bytes read |
+| 1,000 simultaneous Fetches of a cold and a hot partition, 256 MiB | `OutOfMemoryError` | All get records |
+
+**Cause.** A poll copied its first batch, whatever its size, and `FetchResultGate` checked the budget afterwards. Copies that waited for a disk read, for another leader or in the node thread's queue
+were not counted. Those that were counted and did not fit were dropped, so their consumers fetched and copied again. The leader of forwarded polls queued their responses without a limit.
+
+**Fix.** Each poll has a `PollMemory`, a reservation in a `SharedBudget` of the node that lasts until the response is in the socket.
+- `PollResponse` reserves an upper bound before each read. `SegmentStore.getRemainingBytes` makes it exact in the tail buffer, so that results up to 16 KiB still need no reservation.
+- After a refusal, a poll with records ends with them, and one without waits, also beyond its wait time. No poll holds records while it waits for the budget or for `fetch.min.bytes`.
+- A forwarded response has no known size until it arrives. If it gets no memory then, it is dropped, and requested once more after its reservation. History that another group holds is treated
+  the same, so that an unreachable holder occupies no budget.
+- `ReadServer` reserves likewise, and releases when `Transport.awaitSent` reports the frame as written. Its budget is half of a connection's queue, which would otherwise drop the frames.
+- The gate, and the reservations of waiting polls, are gone.
+
+**Options, rejected by reasoning and not built.**
+
+| Option | Why not |
+| --- | --- |
+| One budget for a node's clients and for the polls that it serves to other nodes | Two nodes fill theirs with polls that wait for each other |
+| Reserve the largest batch for every poll | Thousands wait at the tail, and small results would queue behind stalled readers |
+| Ask the leader for the size first | A round trip for every forwarded read, and a new format |
+| Share one array among the polls of a burst | Saves a copy, but bounds nothing for distinct batches, and each response is encoded anyway |
+
+**A wrong guess.** The first version closed stalled readers only while another poll waited. `BackpressureTest` showed that they then keep the budget until the next reader arrives, which waits for their closure.
+
+**Cost.** While the budget is exhausted, a forwarded record can cross the network twice, and a forwarded poll that waits for 5 s at its leader gets a retriable error. A reader with over 16 KiB of small batches waits then, where it got 16 KiB before.
+A forwarded poll that finds over 16 KiB but less than `fetch.min.bytes` takes one more round trip.
+
+**Tests.** `PollMemoryScenarioTest`, `FrameQueueTest`, and the cases of `large_batches`.
