@@ -145,7 +145,7 @@ def test_upgrade_of_stopped_cluster(cluster):
 
 
 def compress_with_distant_copies(data, period_bytes):
-    """Returns a raw Snappy block that refers further back than any Snappy library does."""
+    """Returns a raw Snappy block that is larger than the cleaner's blocks, and refers far back."""
     size, block = len(data), bytearray()
     while size >= 0x80:
         block.append(size & 0x7F | 0x80)
@@ -165,14 +165,14 @@ def test_batch_that_must_stay_whole(cluster):
     """The value of a deleted key stays in that batch, so its tombstone must stay too."""
     cluster.initialize(1, 1)
     create_topic(cluster)
-    builder = DefaultRecordBatchBuilder(2, SNAPPY, False, -1, -1, -1, 4 << 20)
+    builder = DefaultRecordBatchBuilder(2, SNAPPY, False, -1, -1, -1, 8 << 20)
     builder.append(0, None, b"small", b"old", [])
-    builder.append(1, None, b"large", random.Random(1).randbytes(100_000) * 20, [])
+    builder.append(1, None, b"large", random.Random(1).randbytes(500_000) * 11, [])
     with (
         mock.patch("kafka.codec.has_snappy", lambda: True),
         mock.patch(
             "kafka.record.default_records.snappy_encode",
-            lambda data: compress_with_distant_copies(data, 100_000),
+            lambda data: compress_with_distant_copies(data, 500_000),
         ),
         wire.KafkaConnection(cluster.get_leader()) as connection,
     ):

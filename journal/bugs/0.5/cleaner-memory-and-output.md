@@ -20,8 +20,10 @@ If nothing fits, the batch stays, the pass cleans the rest and ends without `Fin
 
 - Snappy blocks of 64 KiB, as librdkafka writes, were not enough: the library still exceeded 1 MiB where librdkafka took 0.8 MB. `SnappyEncoder` is the high level that the library lacks.
 - The library's zstd stream does not declare the size of its content. With the first version of the fix, librdkafka at its defaults could not read the cleaned batch of 64 MiB, because it guesses the size by tripling. `ZstdEncoder` declares it.
+- The first high levels kept LZ4 blocks of 64 KiB. A model-made test of the fix showed that one batch of equal values from Sarama, whose blocks have 4 MiB, then exceeded twice its size and stalled the cleaner. The high levels now reach
+  back 4 MiB with LZ4 and Snappy, and 8 MiB with zstd.
 
 **Cost.** A changed batch is decompressed three times instead of once. A cleaned segment can have twice the size of its input. Behind a batch that must stay whole, tombstones stay, and a pass runs every 10 minutes and maps only as many keys as fit the map.
 The pass over the batch of 80 documents takes 0.5 s and writes 0.85 MB.
 
-**Tests.** `RecordFilterTest` runs passes with the real codecs, and bounds allocation and output. The cases of `cleaner_batches` run on real processes.
+**Tests.** `RecordFilterTest` runs passes with the real codecs, and bounds allocation and output. The cases of `cleaner_batches` and `cleaner_lz4_blocks` run on real processes.

@@ -63,20 +63,24 @@ public final class Codecs {
   }
 
   /**
-   * The default levels are those of Kafka's producer. The high one of zstd is librdkafka's maximum.
+   * The default levels are those of Kafka's producer. The high ones also find the distant
+   * repetitions that the libraries of other clients find.
    */
   static OutputStream openCompressor(
       int codec, long contentBytes, OutputStream target, boolean highLevel) throws IOException {
     return switch (codec) {
       case GZIP -> new GzipOutputStream(target, /* size= */ 8192, /* level= */ highLevel ? 9 : 6);
-      case SNAPPY -> highLevel ? new SnappyEncoder(target) : new SnappyOutputStream(target);
-      // Level 9 selects the fast compressor, and every other level the high one.
+      case SNAPPY ->
+          highLevel ? new SnappyEncoder(target, contentBytes) : new SnappyOutputStream(target);
+      // Level 9 selects the fast compressor. The block sizes 4 and 7 stand for 64 KiB and 4 MiB.
       case LZ4 ->
           new Lz4BlockOutputStream(
               target,
+              /* blockSize= */ highLevel ? 7 : 4,
               /* level= */ highLevel ? 10 : 9,
+              /* blockChecksum= */ false,
               /* useBrokenFlagDescriptorChecksum= */ false);
-      case ZSTD -> new ZstdEncoder(target, /* level= */ highLevel ? 12 : 3, contentBytes);
+      case ZSTD -> new ZstdEncoder(target, highLevel, contentBytes);
       default -> throw new IOException("Unknown compression codec=" + codec);
     };
   }

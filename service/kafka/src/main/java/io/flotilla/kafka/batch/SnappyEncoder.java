@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.xerial.snappy.Snappy;
 
 /**
  * Writes snappy-java's sequence of blocks. Snappy has no levels, and the library skips positions
@@ -13,19 +14,25 @@ import java.util.Arrays;
  * looks for a match at every position.
  */
 final class SnappyEncoder extends OutputStream {
-  private static final int BLOCK_BYTES = 256 << 10;
-  private static final int HASH_BITS = 16;
+  private static final int MAX_BLOCK_BYTES = 4 << 20;
+  private static final int HASH_BITS = 18;
   private static final int MIN_COPY_BYTES = 4;
   private static final int MAX_COPY_BYTES = 64;
-  private static final int MAX_DISTANCE = 0xffff;
+  private static final int MAX_SHORT_DISTANCE = 0xffff;
+
+  /** A copy above {@link #MAX_SHORT_DISTANCE} takes 5 bytes. */
+  private static final int MIN_DISTANT_COPY_BYTES = 8;
 
   private final DataOutputStream target;
-  private final ByteBuffer input = ByteBuffer.allocate(BLOCK_BYTES);
-  private final ByteBuffer output =
-      ByteBuffer.allocate(2 * BLOCK_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+  private final ByteBuffer input;
+  private final ByteBuffer output;
   private final int[] positionsByHash = new int[1 << HASH_BITS];
 
-  SnappyEncoder(OutputStream target) throws IOException {
+  SnappyEncoder(OutputStream target, long contentBytes) throws IOException {
+    input = ByteBuffer.allocate(Math.clamp(contentBytes, 1, MAX_BLOCK_BYTES));
+    output =
+        ByteBuffer.allocate(Snappy.maxCompressedLength(input.capacity()))
+            .order(ByteOrder.LITTLE_ENDIAN);
     this.target = new DataOutputStream(target);
     target.write(SnappyBlockStream.FRAMING_MAGIC);
     // The version of the framing, and the lowest compatible one.
@@ -61,20 +68,26 @@ final class SnappyEncoder extends OutputStream {
     for (int rest = limit; rest > 0; rest >>>= 7) {
       output.put((byte) (rest < 0x80 ? rest : rest | 0x80));
     }
-    Arrays.fill(positionsByHash, -MAX_DISTANCE - 1);
+    Arrays.fill(positionsByHash, 0);
     int literalStart = 0;
+    int lastDistance = 0;
     for (int position = 0; position + MIN_COPY_BYTES <= limit; position++) {
       int hash = (input.getInt(position) * 0x9e3779b1) >>> (Integer.SIZE - HASH_BITS);
       int distance = position - positionsByHash[hash];
       positionsByHash[hash] = position;
-      int matchBytes =
-          position < literalStart || distance > MAX_DISTANCE
-              ? 0
-              : countEqualBytes(position, distance, Math.min(MAX_COPY_BYTES, limit - position));
-      if (matchBytes >= MIN_COPY_BYTES) {
+      if (position < literalStart) {
+        continue;
+      }
+      // The table has lost most positions of a distant repetition.
+      if (countEqualBytes(position, lastDistance) > countEqualBytes(position, distance)) {
+        distance = lastDistance;
+      }
+      int matchBytes = countEqualBytes(position, distance);
+      if (matchBytes >= (distance > MAX_SHORT_DISTANCE ? MIN_DISTANT_COPY_BYTES : MIN_COPY_BYTES)) {
         putLiteral(literalStart, position - literalStart);
         putCopy(distance, matchBytes);
         literalStart = position + matchBytes;
+        lastDistance = distance;
       }
     }
     putLiteral(literalStart, limit - literalStart);
@@ -86,7 +99,8 @@ final class SnappyEncoder extends OutputStream {
     output.clear();
   }
 
-  private int countEqualBytes(int position, int distance, int maxBytes) {
+  private int countEqualBytes(int position, int distance) {
+    int maxBytes = distance == 0 ? 0 : Math.min(MAX_COPY_BYTES, input.position() - position);
     byte[] bytes = input.array();
     int earlier = position - distance;
     int index =
@@ -111,8 +125,10 @@ final class SnappyEncoder extends OutputStream {
   private void putCopy(int distance, int length) {
     if (length < 12 && distance < 2048) {
       output.put((byte) ((distance >>> 8 << 5) | ((length - 4) << 2) | 1)).put((byte) distance);
-    } else {
+    } else if (distance <= MAX_SHORT_DISTANCE) {
       output.put((byte) (((length - 1) << 2) | 2)).putShort((short) distance);
+    } else {
+      output.put((byte) (((length - 1) << 2) | 3)).putInt(distance);
     }
   }
 }

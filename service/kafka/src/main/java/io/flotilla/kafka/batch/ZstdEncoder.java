@@ -1,6 +1,7 @@
 package io.flotilla.kafka.batch;
 
 import com.github.luben.zstd.EndDirective;
+import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -13,6 +14,12 @@ import java.nio.ByteBuffer;
 final class ZstdEncoder extends OutputStream {
   private static final int BUFFER_BYTES = 32 * 1024;
 
+  /** librdkafka's maximum. */
+  private static final int HIGH_LEVEL = 12;
+
+  /** 8 MiB, as at level 19. The format recommends that every decoder supports this window. */
+  private static final int HIGH_WINDOW_BITS = 23;
+
   /** A thread has one open encoder at a time. Only a collection frees a direct buffer. */
   private static final ThreadLocal<ByteBuffer> BUFFERS =
       ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(2 * BUFFER_BYTES));
@@ -23,10 +30,14 @@ final class ZstdEncoder extends OutputStream {
   private final OutputStream target;
   private long remainingBytes;
 
-  ZstdEncoder(OutputStream target, int level, long contentBytes) {
+  ZstdEncoder(OutputStream target, boolean highLevel, long contentBytes) {
     this.target = target;
     remainingBytes = contentBytes;
-    context.setLevel(level).setPledgedSrcSize(contentBytes);
+    context.setLevel(highLevel ? HIGH_LEVEL : Zstd.defaultCompressionLevel());
+    if (highLevel) {
+      context.setLong(HIGH_WINDOW_BITS);
+    }
+    context.setPledgedSrcSize(contentBytes);
   }
 
   @Override

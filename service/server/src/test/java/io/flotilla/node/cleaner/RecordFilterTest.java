@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
@@ -32,6 +33,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Passes with the server's codecs. Kafka's library writes the input and parses the output. */
@@ -152,6 +154,31 @@ class RecordFilterTest {
     }
   }
 
+  /** Sarama's LZ4 blocks have 4 MiB, and Go's zstd and Snappy have longer windows than Kafka's. */
+  @ParameterizedTest
+  @CsvSource({"LZ4,50000,0", "SNAPPY,50000,0", "SNAPPY,400000,0", "ZSTD,200000,5000000"})
+  void highLevelFindsDistantRepetitions(CompressionType codec, int documentBytes, int zeroCount)
+      throws IOException {
+    byte[] document = Arrays.copyOf(createRandomBytes(documentBytes), documentBytes + zeroCount);
+    Compression compression = Compression.of(codec).build();
+    byte[] batch = encodeBatch(compression, createRecord(1, null));
+    var compressed = new ByteArrayOutputStream();
+
+    try (var output = COMPRESSOR.openCompressor(batch, 8L * document.length, compressed, true)) {
+      for (int count = 0; count < 8; count++) {
+        output.write(document);
+      }
+    }
+
+    assertThat(compressed.size()).isLessThan(2 * documentBytes);
+    var bytes = ByteBuffer.wrap(compressed.toByteArray());
+    try (var input = compression.wrapForInput(bytes, (byte) 2, BufferSupplier.NO_CACHING)) {
+      for (int count = 0; count < 8; count++) {
+        assertThat(Arrays.equals(input.readNBytes(document.length), document)).isTrue();
+      }
+    }
+  }
+
   @Test
   void dividesRecordsThatExceedOneBatch() throws IOException {
     byte[] document = createRandomBytes(600_000);
@@ -159,7 +186,7 @@ class RecordFilterTest {
         createRecord(1, new byte[1]),
         createRecord(1, document),
         createRecord(2, createRandomBytes(400_000)),
-        createRecord(3, new byte[5 << 20]),
+        createRecord(3, new byte[9 << 20]),
         createRecord(4, document));
 
     assertThat(runPass()).isTrue();
@@ -245,7 +272,7 @@ class RecordFilterTest {
   /** The value of {@code key} repeats a document at distances above the cleaner's windows. */
   private void appendUnrewritableBatch(int key, SimpleRecord... others) throws IOException {
     byte[] document = createRandomBytes(600_000);
-    ByteBuffer value = ByteBuffer.allocate(6 << 20).put(document).put(5 << 20, document);
+    ByteBuffer value = ByteBuffer.allocate(10 << 20).put(document).put(9 << 20, document);
     List<SimpleRecord> records = new ArrayList<>(List.of(others));
     records.addFirst(createRecord(key, value.array()));
     appendWithLongWindow(records.toArray(SimpleRecord[]::new));
