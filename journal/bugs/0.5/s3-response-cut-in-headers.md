@@ -6,8 +6,8 @@
 
 **Cause.** `S3Connection` retried only if the root cause was an `IOException`. Here the HTTP client's `IOException` wraps the error of its parser.
 
-**Fix.** A failure is retried if any of its causes is an `IOException`.
+**Fix.** A failure is retried if any of its causes is an `IOException`, and none a failed check of a certificate. The first version lacked that exception, as a model-made review noticed, so `--follow` would have waited for an untrusted server forever.
 
 **Cost.** An endpoint that is no HTTP server can be reported after 60 s instead of at once.
 
-**Test.** `s3_responses.connection_closed_within_headers`.
+**Tests.** `s3_responses.connection_closed_within_headers` and `S3ConnectionTest`.

@@ -2,6 +2,7 @@ package io.flotilla.backup.store;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.Function;
@@ -96,13 +97,17 @@ final class S3Connection {
     }
   }
 
-  private static boolean isRetriable(SdkException failure) {
+  static boolean isRetriable(SdkException failure) {
     if (failure instanceof S3Exception response) {
       return response.statusCode() >= 500
           || RETRIABLE_CLIENT_ERRORS.contains(response.statusCode())
           || "RequestTimeout".equals(response.awsErrorDetails().errorCode());
     }
-    return failure instanceof ApiCallAttemptTimeoutException || hasIoCause(failure);
+    // A response that ends within its headers and an untrusted certificate both yield an
+    // IOException with another cause.
+    return failure instanceof ApiCallAttemptTimeoutException
+        || (hasCause(failure, IOException.class)
+            && !hasCause(failure, GeneralSecurityException.class));
   }
 
   private static String describeFailure(SdkException failure) {
@@ -114,9 +119,8 @@ final class S3Connection {
     return String.valueOf(failure.rawMessage());
   }
 
-  /** The root cause of a response that ends within its headers is a parser's error. */
-  private static boolean hasIoCause(Throwable failure) {
-    return failure instanceof IOException
-        || (failure.getCause() != null && hasIoCause(failure.getCause()));
+  private static boolean hasCause(Throwable failure, Class<? extends Exception> type) {
+    return type.isInstance(failure)
+        || (failure.getCause() != null && hasCause(failure.getCause(), type));
   }
 }
