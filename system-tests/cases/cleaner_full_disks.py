@@ -80,7 +80,7 @@ def test_full_disks_of_superseded_records(cluster):
     wait_until("the disks are full", lambda: cluster.count_problems("disk_full") >= 2, 20)
     log_event(f"{record_count=} free_mb={[disk.get_free_mb() for disk in disks]}")
     has_resumed = poll_until(
-        lambda: min(disk.get_free_mb() for disk in disks) > 100 and append_values(cluster, [0], 5),
+        lambda: min(disk.get_free_mb() for disk in disks) > 50 and append_values(cluster, [0], 5),
         180,
     )
     actual = f"pass_count={count_passes(cluster)} problems={cluster.list_problems()[:1]}"

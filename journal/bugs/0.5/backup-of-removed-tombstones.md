@@ -20,4 +20,4 @@ beyond its position since that generation began, and its copy ends no earlier th
 **Cost.** Format version 5. Until `upgrade finish`, the inference of 0.4 and its faults remain. Afterwards the commands of 0.4 cannot read a cleaned partition. A run fails once it has begun one partition five times, which takes a copy longer than `delete.retention.ms`.
 An interrupted copy of a compacted partition can begin again. Each read walks the partition's list of segments once. The backups of the transactional partition now copy under 1 kB each.
 
-**Tests.** `CompactedBackupTest` compares restores with a model of a compacted log, with passes, interrupted passes, gaps and changes of the policy between any two reads. The cases of `compacted_backups` run on real processes.
+**Tests.** `CompactedBackupTest` compares restores with a model of a compacted log, with passes, interrupted passes, gaps and changes of the policy between any two reads. The cases of `compacted_backups` and `slow_compacted_copies.tombstone_during_backup` run on real processes.

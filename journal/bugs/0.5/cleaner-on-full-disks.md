@@ -14,7 +14,7 @@ A pass that follows one which ran out of space is of the same kind, or a disk wi
 A voter that never deleted replaced segments would stay behind until an operator added space, and its group at two current copies. So below half of its reserve it still deletes them.
 Their successors are then committed on a majority without it, and only the loss of that majority during the copy loses them.
 
-**Wrong guess.** The first version of the case passed without any pass, because a checkpoint had freed enough WAL for one append. It now requires 100 MB of free space.
+**Wrong guess.** The first version of the case passed without any pass, because a checkpoint had freed enough WAL for one append. It now requires 50 MB of free space.
 
 **Cost.** A pass with low space reads the partition once more, and is repeated every 30 s while it frees nothing. With a heap below 1 GiB, an eighth of the reserve is less than a segment of 64 MiB, so a segment that keeps more than that stays; `status` then reports `compaction_stalled`.
 

@@ -244,6 +244,14 @@ public final class OwnedPartition {
         replacedEndOffset == 0 ? 0 : closedEndOffset, replacedEndOffset, List.of());
   }
 
+  /** Returns whether no superseded record remains below {@code offset}, and no tombstone waits. */
+  boolean isCleanedBelow(long offset) {
+    CleaningProgress progress = getCleaningProgress();
+    return progress.cleanEndOffset() >= offset
+        && (progress.tombstoneEndOffset() == 0
+            || getCleanedBounds().expiredTombstoneOffset() >= offset);
+  }
+
   public boolean isCleanedBy(long passId) {
     return cleaningPass != null && cleaningPass.passId == passId;
   }

@@ -11,6 +11,27 @@ import org.jspecify.annotations.Nullable;
 public final class RetentionPolicy {
   private RetentionPolicy() {}
 
+  /**
+   * Returns the limits for a compacted {@code partition}. A restore or a recovery can bring back
+   * superseded records and tombstones, so the segments before its gap count against no size limit
+   * until the cleaner has removed those again.
+   */
+  public static Retention exemptUncleanedHistory(OwnedPartition partition, Retention retention) {
+    List<Long> gapOffsets =
+        retention.maxBytes() == Retention.UNLIMITED ? List.of() : partition.listResumeGapOffsets();
+    if (gapOffsets.isEmpty() || partition.isCleanedBelow(gapOffsets.getLast())) {
+      return retention;
+    }
+    long exemptBytes =
+        listClosedSegments(partition).stream()
+            .filter(segment -> segment.id().baseOffset() < gapOffsets.getLast())
+            .mapToLong(SegmentInfo::sizeBytes)
+            .sum();
+    return new Retention(
+        retention.maxAgeMillis(),
+        Math.min(retention.maxBytes(), Long.MAX_VALUE - exemptBytes) + exemptBytes);
+  }
+
   /** Returns null if nothing has expired. */
   public static GroupCommand.@Nullable Expiry findExpiry(
       OwnedPartition partition, Retention retention, AppendAges ages) {
@@ -18,13 +39,10 @@ public final class RetentionPolicy {
         retention.maxAgeMillis() == Retention.UNLIMITED
             ? 0
             : ages.getExpiredEndOffset(retention.maxAgeMillis());
-    List<SegmentInfo> segments = new ArrayList<>();
-    partition.getRemoteHistory().forEach(range -> segments.addAll(range.segments()));
-    segments.addAll(partition.getClosedSegments());
     long remainingBytes = partition.getLocalBytes() + partition.getRemoteBytes();
     long startOffset = partition.getStartOffset();
     boolean droppingSegment = false;
-    for (SegmentInfo segment : segments) {
+    for (SegmentInfo segment : listClosedSegments(partition)) {
       remainingBytes -= segment.sizeBytes();
       boolean overSize =
           retention.maxBytes() != Retention.UNLIMITED && remainingBytes >= retention.maxBytes();
@@ -45,5 +63,12 @@ public final class RetentionPolicy {
     return closeSegment || droppingSegment
         ? new GroupCommand.Expiry(partition.getOwnership(), startOffset, closeSegment)
         : null;
+  }
+
+  private static List<SegmentInfo> listClosedSegments(OwnedPartition partition) {
+    List<SegmentInfo> segments = new ArrayList<>();
+    partition.getRemoteHistory().forEach(range -> segments.addAll(range.segments()));
+    segments.addAll(partition.getClosedSegments());
+    return segments;
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.Retention;
+import io.flotilla.storage.segment.SegmentStore;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -11,7 +12,8 @@ import org.junit.jupiter.api.Test;
 
 class RetentionPolicyTest implements GroupListener {
   private static final int BATCH_BYTES = 1000;
-  private final GroupState state = new GroupState(1, GroupStateTest.openStore(), new byte[0]);
+  private final SegmentStore store = GroupStateTest.openStore();
+  private final GroupState state = new GroupState(1, store, new byte[0]);
   private long lastStepMillis;
 
   /** Each segment takes two batches, and each batch is appended at its offset times 1,000 ms. */
@@ -58,6 +60,28 @@ class RetentionPolicyTest implements GroupListener {
   void keepsAtLeastTheSizeLimit() {
     assertThat(enforceRetention(new Retention(Retention.UNLIMITED, 4000), 4000)).isZero();
     assertThat(enforceRetention(new Retention(Retention.UNLIMITED, 3000), 4000)).isEqualTo(2);
+  }
+
+  @Test
+  void historyBeforeResumeGapIsExemptFromSizeLimitUntilItIsCleaned() {
+    var retention = new Retention(Retention.UNLIMITED, 3000);
+    OwnedPartition partition = state.findPartition(0);
+    assertThat(RetentionPolicy.exemptUncleanedHistory(partition, retention)).isEqualTo(retention);
+    partition.skipToOffset(1L << 40, store);
+    var raised = new Retention(Retention.UNLIMITED, 3000 + partition.getLocalBytes());
+    appendBatch(BATCH_BYTES);
+    assertThat(RetentionPolicy.exemptUncleanedHistory(partition, retention)).isEqualTo(raised);
+
+    finishPass(new CleaningStep.Finish(5, 0, /* tombstoneEndOffset= */ 2));
+    assertThat(RetentionPolicy.exemptUncleanedHistory(partition, retention)).isEqualTo(raised);
+
+    finishPass(new CleaningStep.Finish(5, /* expiredTombstoneOffset= */ 2, 0));
+    assertThat(RetentionPolicy.exemptUncleanedHistory(partition, retention)).isEqualTo(retention);
+  }
+
+  private void finishPass(CleaningStep.Finish finish) {
+    state.findPartition(0).applyCleaningStep(1, new CleaningStep.Begin(), 1, store);
+    state.findPartition(0).applyCleaningStep(1, finish, 1, store);
   }
 
   @Test

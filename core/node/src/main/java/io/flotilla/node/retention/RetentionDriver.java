@@ -146,6 +146,9 @@ public final class RetentionDriver {
     // Only the source of an import decides which records exist, and imports raise the start offset.
     Retention retention =
         partition.isImporting() ? Retention.FOREVER : topic.getEffectiveRetention();
+    if (topic.isCompacted()) {
+      retention = RetentionPolicy.exemptUncleanedHistory(partition, retention);
+    }
     GroupCommand.Expiry expiry =
         RetentionPolicy.findExpiry(
             partition, retention, ages.getAges(partition, retention.maxAgeMillis()));

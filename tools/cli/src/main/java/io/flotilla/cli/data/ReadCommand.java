@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -65,7 +66,7 @@ public final class ReadCommand implements Callable<Integer> {
   private ReadRange fetchRange(FlotillaClient client) {
     Partition partition = target.findPartition(client);
     long startOffset = ClientException.awaitResult(client.fetchStartOffsets(List.of(partition)))[0];
-    long endOffset = ClientException.awaitResult(client.fetchEndOffsets(List.of(partition)))[0];
+    long endOffset = fetchEndOffset(client, partition);
     long firstOffset = fromOffset == null ? startOffset : fromOffset;
     if (firstOffset < startOffset || firstOffset > endOffset) {
       throw new CommandException(
@@ -75,17 +76,41 @@ public final class ReadCommand implements Callable<Integer> {
     return new ReadRange(partition, firstOffset, follow ? ReadRange.UNBOUNDED : endOffset);
   }
 
+  private static long fetchEndOffset(FlotillaClient client, Partition partition) {
+    return ClientException.awaitResult(client.fetchEndOffsets(List.of(partition)))[0];
+  }
+
   private void printRange(FlotillaClient client, ReadRange range)
       throws IOException, InterruptedException {
-    try (var output = new ItemWriter(json ? "records" : null);
-        Reader reader =
-            client.startRecordReader(List.of(range), record -> printRecord(output, record))) {
+    try (var output = new ItemWriter(json ? "records" : null)) {
+      ReadRange remaining = range;
+      // The records that supersede those which the cleaner has removed can be above the range.
+      while (printRecords(client, remaining, output)
+          < remaining.endOffset() - remaining.startOffset()) {
+        long endOffset = Math.max(remaining.endOffset(), fetchEndOffset(client, range.partition()));
+        remaining = new ReadRange(range.partition(), remaining.endOffset(), endOffset);
+      }
+    }
+  }
+
+  /** Returns the number of records. */
+  private long printRecords(FlotillaClient client, ReadRange range, ItemWriter output)
+      throws IOException, InterruptedException {
+    var recordCount = new AtomicLong();
+    try (Reader reader =
+        client.startRecordReader(
+            List.of(range),
+            record -> {
+              printRecord(output, record);
+              recordCount.incrementAndGet();
+            })) {
       while (follow && !reader.getCompletion().isDone()) {
         Thread.sleep(FLUSH_INTERVAL);
         output.flushItems();
       }
       ClientException.awaitResult(reader.getCompletion());
     }
+    return recordCount.get();
   }
 
   private void printRecord(ItemWriter output, StoredRecord record) {
