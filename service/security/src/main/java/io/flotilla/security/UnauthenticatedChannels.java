@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class UnauthenticatedChannels {
   private static final AttributeKey<Runnable> REMOVAL =
       AttributeKey.valueOf("unauthenticated-removal");
+  private static final AttributeKey<Consumer<Duration>> GRACE_RENEWAL =
+      AttributeKey.valueOf("unauthenticated-grace-renewal");
 
   private static final AttributeKey<Boolean> EVICTED = AttributeKey.valueOf("evicted");
 
@@ -27,7 +30,7 @@ public final class UnauthenticatedChannels {
 
   private final long graceNanos;
 
-  /** The times of acceptance, oldest first. No inner map is empty. */
+  /** The ends of the grace periods, oldest channel first. No inner map is empty. */
   private final Map<InetAddress, SequencedMap<Channel, Long>> channelsByAddress = new HashMap<>();
 
   private int channelCount;
@@ -45,6 +48,14 @@ public final class UnauthenticatedChannels {
     }
   }
 
+  /** Lets the grace period of {@code channel} end {@code gracePeriod} from now. */
+  public static void renewGracePeriod(Channel channel, Duration gracePeriod) {
+    Consumer<Duration> renewal = channel.attr(GRACE_RENEWAL).get();
+    if (renewal != null) {
+      renewal.accept(gracePeriod);
+    }
+  }
+
   /** Returns whether {@link #tryMakeRoom} closes it. Final after {@link #markAuthenticated}. */
   public static boolean isEvicted(Channel channel) {
     return channel.hasAttr(EVICTED);
@@ -55,9 +66,10 @@ public final class UnauthenticatedChannels {
     InetAddress address = getAddress(channel);
     channelsByAddress
         .computeIfAbsent(address, _ -> new LinkedHashMap<>())
-        .put(channel, System.nanoTime());
+        .put(channel, System.nanoTime() + graceNanos);
     channelCount++;
     channel.attr(REMOVAL).set(() -> removeChannel(address, channel));
+    channel.attr(GRACE_RENEWAL).set(period -> setGraceEnd(address, channel, period));
     channel.closeFuture().addListener(_ -> markAuthenticated(channel));
   }
 
@@ -88,14 +100,28 @@ public final class UnauthenticatedChannels {
     if (channels == null) {
       return null;
     }
-    Map.Entry<Channel, Long> oldest = channels.firstEntry();
-    if (System.nanoTime() - oldest.getValue() < graceNanos
-        && channels.size() <= countChannels(newAddress) + MAX_ADDRESS_LEAD) {
-      return null;
+    long nowNanos = System.nanoTime();
+    Channel oldest =
+        channels.entrySet().stream()
+            .filter(entry -> nowNanos - entry.getValue() >= 0)
+            .map(Map.Entry::getKey)
+            .findFirst()
+            .orElse(
+                channels.size() > countChannels(newAddress) + MAX_ADDRESS_LEAD
+                    ? channels.firstEntry().getKey()
+                    : null);
+    if (oldest != null) {
+      removeChannel(address, oldest);
+      oldest.attr(EVICTED).set(true);
     }
-    removeChannel(address, oldest.getKey());
-    oldest.getKey().attr(EVICTED).set(true);
-    return oldest.getKey();
+    return oldest;
+  }
+
+  private synchronized void setGraceEnd(InetAddress address, Channel channel, Duration period) {
+    SequencedMap<Channel, Long> channels = channelsByAddress.get(address);
+    if (channels != null) {
+      channels.replace(channel, System.nanoTime() + period.toNanos());
+    }
   }
 
   private int countChannels(InetAddress address) {

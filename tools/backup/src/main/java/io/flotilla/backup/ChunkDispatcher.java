@@ -52,10 +52,12 @@ final class ChunkDispatcher {
 
   /** The partitions of {@code assignments} know their end offsets. */
   ChunkDispatcher(ClusterClient cluster, List<List<PartitionRestore>> assignments) {
+    var window = new ImportWindow();
     for (List<PartitionRestore> assigned : assignments) {
       Lane lane = lanesByExclusiveness.computeIfAbsent(assigned.size() == 1, _ -> new Lane());
       var worker =
-          new Worker(lane, new PartitionImporter(cluster, assigned), new LinkedBlockingQueue<>());
+          new Worker(
+              lane, new PartitionImporter(cluster, assigned, window), new LinkedBlockingQueue<>());
       lane.workers.add(worker);
       assigned.forEach(
           partition -> routes.put(partition.getSavedKey(), new Route(partition, worker)));

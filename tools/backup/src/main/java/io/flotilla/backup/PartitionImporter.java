@@ -14,11 +14,18 @@ import java.util.function.Function;
 /** Commits the imports of a worker's partitions in order, through elections and moves. */
 final class PartitionImporter {
   private final ClusterClient cluster;
+  private final ImportWindow window;
   private final Map<Integer, PartitionRestore> partitionsById = new HashMap<>();
   private final List<BatchImport> pendingImports = new ArrayList<>();
   private int pendingBytes;
 
+  /** For imports without records, which need no shared window. */
   PartitionImporter(ClusterClient cluster, List<PartitionRestore> partitions) {
+    this(cluster, partitions, new ImportWindow());
+  }
+
+  PartitionImporter(ClusterClient cluster, List<PartitionRestore> partitions, ImportWindow window) {
+    this.window = window;
     this.cluster = cluster;
     partitions.forEach(partition -> partitionsById.put(partition.getPartitionId(), partition));
   }
@@ -47,7 +54,13 @@ final class PartitionImporter {
     while (!pendingImports.isEmpty()) {
       PartitionRestore first = getPartition(pendingImports.getFirst());
       int previousCount = pendingImports.size();
-      String failure = sendImports();
+      String failure;
+      long startNanos = window.startRequest();
+      try {
+        failure = sendImports();
+      } finally {
+        window.finishRequest(startNanos, pendingImports.size() < previousCount);
+      }
       if (pendingImports.size() < previousCount) {
         timer.recordSuccess();
         continue;

@@ -35,6 +35,10 @@ final class PartitionQueue {
   private final ArrayDeque<ProduceBatch> window = new ArrayDeque<>(1);
 
   private final Backoff backoff = new Backoff();
+
+  /** Falls when the topic's {@code max.message.bytes} refuses a batch of several records. */
+  private int maxBatchBytes = MAX_BATCH_BYTES;
+
   private int producerEpoch;
   private int nextSequence;
   private int inFlightCount;
@@ -47,6 +51,7 @@ final class PartitionQueue {
 
   private boolean failurePermanent;
   private boolean producerExpired;
+  private boolean batchTooLarge;
   private boolean retryScheduled;
   private boolean removed;
 
@@ -104,6 +109,10 @@ final class PartitionQueue {
     }
     // Behind a failed batch, any error may be a consequence of the gap in the sequence.
     failurePermanent |= !TransientException.isRetriable(error) && batch.equals(window.peekFirst());
+    batchTooLarge |=
+        error == Errors.MESSAGE_TOO_LARGE
+            && batch.equals(window.peekFirst())
+            && batch.getAppends().size() > 1;
     // A recreated topic has never had the sequence, and reports a gap.
     producerExpired |=
         (error == Errors.UNKNOWN_PRODUCER_ID || error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER)
@@ -191,6 +200,10 @@ final class PartitionQueue {
       dissolveRefusedBatches();
       startNextEpoch();
       resumeSending();
+    } else if (batchTooLarge && window.stream().allMatch(ProduceBatch::isRefused)) {
+      maxBatchBytes = window.getFirst().getRecordBytes() / 2;
+      dissolveRefusedBatches();
+      resumeSending();
     } else if (failurePermanent) {
       failWindow(reason);
       resumeSending();
@@ -211,6 +224,7 @@ final class PartitionQueue {
     retryScheduled = false;
     failurePermanent = false;
     producerExpired = false;
+    batchTooLarge = false;
     failureReason = null;
     sendBatches();
   }
@@ -295,7 +309,7 @@ final class PartitionQueue {
       recordBytes += ProduceEncoder.computeMaxRecordBytes(appends.getLast().value());
     } while (!waitingAppends.isEmpty()
         && recordBytes + ProduceEncoder.computeMaxRecordBytes(waitingAppends.getFirst().value())
-            <= MAX_BATCH_BYTES);
+            <= maxBatchBytes);
     var contents =
         new ProduceEncoder.Contents(
             producer.getProducerId(),

@@ -44,6 +44,10 @@ final class ProduceBatch implements Request {
     return contents.appends();
   }
 
+  int getRecordBytes() {
+    return recordBytes;
+  }
+
   int getBaseSequence() {
     return contents.baseSequence();
   }

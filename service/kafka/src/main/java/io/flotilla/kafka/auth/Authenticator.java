@@ -14,10 +14,12 @@ import io.flotilla.kafka.protocol.Api;
 import io.flotilla.security.AuditLog;
 import io.flotilla.security.CertificateIdentity;
 import io.flotilla.security.Passwords;
+import io.flotilla.security.UnauthenticatedChannels;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +45,9 @@ public final class Authenticator implements ChannelSender.Access {
 
   /** Lets the refusal reach the client, and slows the guessing of passwords. */
   private static final long FAILURE_CLOSE_DELAY_MILLIS = 250;
+
+  /** kafkajs takes a disconnection during SCRAM for a wrong password, and stops. */
+  private static final Duration SCRAM_GRACE_PERIOD = Duration.ofSeconds(5);
 
   private final ClientSession client;
   private final Connection connection;
@@ -252,6 +257,7 @@ public final class Authenticator implements ChannelSender.Access {
     var response =
         new SaslHandshakeResponseData().setMechanisms(List.copyOf(ScramMechanism.mechanismNames()));
     if (ScramMechanism.isScram(name)) {
+      UnauthenticatedChannels.renewGracePeriod(channel, SCRAM_GRACE_PERIOD);
       exchange =
           new ScramExchange(
               ScramMechanism.forMechanismName(name),

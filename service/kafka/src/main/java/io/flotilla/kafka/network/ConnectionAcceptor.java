@@ -85,6 +85,10 @@ public final class ConnectionAcceptor extends ChannelInitializer<Channel> {
       target.group().logClosure(channel.remoteAddress(), refusalReason);
       int loopIndex = Math.floorMod(refusalCount.getAndIncrement(), servingLoops.size());
       servingLoops.get(loopIndex).group().evictor.recordRefusal(address);
+      if (tls != null) {
+        // A client with a certificate stays on its handshake loop until its first request.
+        target.group().evictor.recordRefusal(address);
+      }
       var _ = channel.close();
       return;
     }
