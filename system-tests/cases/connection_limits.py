@@ -2,9 +2,8 @@
 
 import time
 
-from harness.client_delay import delay_client_packets
-
 from harness import users
+from harness.client_delay import delay_client_packets
 from harness.drivers import start_kafkajs
 from harness.promise import check_equal
 from harness.support import check_condition, poll_until, start_thread

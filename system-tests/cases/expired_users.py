@@ -81,7 +81,8 @@ def test_deleted_user_when_link_returns(cluster):
     cluster.cut_links([1])
     time.sleep(3)
     deletion = cluster.try_command("user delete former", node_ids=[2, 3])
-    check_condition("committed, but nodes [1] have not" in deletion.stderr, deletion.stderr)
+    is_unconfirmed = deletion.returncode == 1 and "committed, but nodes [1] have" in deletion.stderr
+    check_condition(is_unconfirmed, deletion.stderr)
     time.sleep(37)
     commands = [f"append auth:{index}" for index in range(3)] + ["read auth:0", "topic create b"]
     statuses = [cluster.try_command(f"{line} {flags}", "x\n").returncode for line in commands]

@@ -95,10 +95,8 @@ def test_acl_grant(cluster):
     result = PausingProxy(cluster, 4).try_command("acl grant contractor read --topic *", 1)
     check_condition(result.returncode == 0, result.stderr)
     result = cluster.try_command("acl revoke contractor read --topic *")
-    check_condition(
-        result.returncode == 0 or "committed, but nodes [4] have not" in result.stderr,
-        result.stderr,
-    )
+    is_unconfirmed = result.returncode == 1 and "committed, but nodes [4] have" in result.stderr
+    check_condition(is_unconfirmed, result.stderr)
     cluster.nodes[4].resume_process()
     check_equal(poll_until(list_grants, 15), [])
 

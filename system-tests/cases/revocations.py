@@ -355,3 +355,28 @@ def test_retired_majority_reaches_catalog(cluster):
     cluster.require_admin("/v1/topics", {"names": ["later"]}, node_id=1)
     has_topic = poll_until(lambda: "later" in str(cluster.call_admin("/v1/topics", None, [2])), 60)
     check_equal(bool(has_topic), True)
+
+
+def test_client_file_with_authority_bundle(cluster):
+    """One root has an intermediate for nodes and one for clients. alice's file has all three."""
+    cluster.enable_tls()
+    create_authority(cluster, "root")
+    for name, serial_number in (("nodes", "1000"), ("clients", "1001")):
+        sign_certificate(cluster, "root", name, f"/CN={name}", serial_number, AUTHORITY_EXTENSIONS)
+    for node_id in (1, 2, 3):
+        host = cluster.get_node(node_id).host
+        extensions = f"subjectAltName=IP:{host}\nextendedKeyUsage=serverAuth,clientAuth"
+        subject = f"/OU=flotilla-node/CN={host}"
+        sign_certificate(cluster, "nodes", host, subject, 2000 + node_id, extensions)
+    sign_certificate(cluster, "clients", "alice", "/CN=alice", "3000")
+    concatenate_files(cluster, "ca.crt", "ca.crt", "clients.crt", "nodes.crt", "root.crt")
+    bundle = ["clients.crt", "root.crt", "nodes.crt"]
+    concatenate_files(cluster, "alice.pem", "alice.crt", *bundle, "alice.key")
+    cluster.initialize(3, 1)
+    exit_statuses = [
+        cluster.try_command(f"tls revoke {cluster.tls_directory / name} --yes").returncode
+        for name in ("alice.pem", "ca.crt", "nodes.crt")
+    ]
+    time.sleep(3)
+    http_status = cluster.nodes[1].call_admin("/v1/topics", {"names": ["later"]})[0]
+    check_equal((exit_statuses, http_status), ([0, 2, 1], 200))

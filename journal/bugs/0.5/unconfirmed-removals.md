@@ -21,4 +21,7 @@ A DeleteAcls without matches waits for the nodes too, because it can be the repe
 
 **Cost.** Removals fail beside a node that is down, until it is started or retired, although they take effect on all others. Each takes one more round trip, 0.5 s more beside a silent retired node, and 6 s instead of 2 s beside another silent one.
 
+**What remains.** A node that was retired while it was down returns with a copy that lacks both the retirement and the removal, and forwards the user's appends for about 0.1 s (`returning_retired_nodes.deleted_user`).
+A leader that refused the forwarded requests of retired nodes would fail the clients that still use them, and closing connections whenever a view is not recent can make kafkajs lose records. Neither was built.
+
 **Tests.** `removed_access.unconfirmed_removals`, `.removal_at_retired_node`.

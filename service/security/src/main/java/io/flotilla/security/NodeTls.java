@@ -1,6 +1,7 @@
 package io.flotilla.security;
 
 import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.security.Revocations;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -92,6 +93,16 @@ public final class NodeTls implements AutoCloseable {
   /** Sets the source of the revocations that close the connections of peers. */
   public void setViewSource(Supplier<@Nullable ClusterView> source) {
     views = source;
+  }
+
+  /** Returns whether {@code revocations} include an authority of this node's own certificate. */
+  public boolean includesOwnAuthority(Revocations revocations) {
+    TlsMaterial current = material;
+    return revocations.containsAny(
+        Certificates.completeChain(current.chain(), current.authorities()).stream()
+            .skip(1)
+            .map(Certificates::formatQualifiedSerialNumber)
+            .toList());
   }
 
   public X509Certificate getCertificate() {

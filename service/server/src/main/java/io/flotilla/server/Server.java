@@ -1,5 +1,6 @@
 package io.flotilla.server;
 
+import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.common.log.ClusterView;
@@ -50,6 +51,15 @@ public final class Server implements AutoCloseable {
     @Override
     public void executeRequest(
         AdminRequest request, RequestSender sender, Consumer<AdminResponse> callback) {
+      if (tls != null
+          && request instanceof AdminRequest.ChangeAccess(AccessChange.RevokeCertificates revoke)
+          && tls.includesOwnAuthority(revoke.revocations())) {
+        callback.accept(
+            new AdminResponse.Failure(
+                AdminResponse.FailureKind.REFUSED,
+                "That authority has issued this node's certificate, so its revocation would stop the cluster; replace the certificates of all nodes first"));
+        return;
+      }
       nodeThread.execute(() -> node.getAdminClient().bindSender(sender).execute(request, callback));
     }
 

@@ -39,7 +39,7 @@ public final class RevokeCommand implements Callable<Integer> {
       paramLabel = "FILE",
       arity = "0..*",
       description =
-          "Certificates in PEM format. An intermediate authority ends all that it has issued.")
+          "Certificates in PEM format. An intermediate authority, in a file of its own, ends every chain that has it.")
   private List<Path> files = new ArrayList<>();
 
   @Option(
@@ -57,6 +57,8 @@ public final class RevokeCommand implements Callable<Integer> {
     if (certificates.isEmpty() && typedNumbers.isEmpty()) {
       throw CommandException.createUsageError("give at least one certificate file or --serial");
     }
+    certificates.forEach(
+        certificate -> System.err.printf("Revoking '%s'%n", certificate.getSubjectX500Principal()));
     if (confirmation.isRequired()) {
       ConfirmationOptions.requestConfirmation(
           "Every client and node that still uses one of these certificates will be disconnected.");
@@ -65,7 +67,7 @@ public final class RevokeCommand implements Callable<Integer> {
     boolean namesIssuers = UserCommand.hasFormatVersion(connection, 5);
     List<String> entries = new ArrayList<>(typedNumbers);
     for (X509Certificate certificate : certificates) {
-      if (!namesIssuers && certificate.getBasicConstraints() >= 0) {
+      if (!namesIssuers && isAuthority(certificate)) {
         throw new CommandException(
             "'%s' is an authority, whose revocation needs format version 5; run 'flotilla upgrade finish'"
                 .formatted(certificate.getSubjectX500Principal()));
@@ -85,7 +87,7 @@ public final class RevokeCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  /** Omits the issuers of other certificates of the file, which only complete their chains. */
+  /** Selects an authority only if it is alone, because holders' files often have whole bundles. */
   private static List<X509Certificate> selectCertificates(Path file) {
     List<X509Certificate> certificates;
     try {
@@ -94,24 +96,31 @@ public final class RevokeCommand implements Callable<Integer> {
       throw CommandException.createUsageError(
           "cannot read a certificate from %s: %s".formatted(file, e));
     }
-    List<X509Certificate> selected = new ArrayList<>();
-    for (X509Certificate certificate : certificates) {
-      String subject = certificate.getSubjectX500Principal().toString();
-      if (certificates.stream()
-          .anyMatch(
-              other -> !other.equals(certificate) && Certificates.isSignedBy(other, certificate))) {
+    List<X509Certificate> holders =
+        certificates.stream().filter(certificate -> !isAuthority(certificate)).toList();
+    if (!holders.isEmpty()) {
+      if (holders.size() < certificates.size()) {
         System.err.printf(
-            "The authority '%s' in %s stays valid; to revoke it, give it in a file of its own.%n",
-            subject, file);
-      } else if (Certificates.isSelfIssued(certificate)) {
-        throw CommandException.createUsageError(
-            "'%s' in %s is a root authority, which cannot be revoked; remove it from the --tls-ca file of every node"
-                .formatted(subject, file));
-      } else {
-        selected.add(certificate);
+            "The authorities in %s stay valid; to revoke one, give it in a file of its own.%n",
+            file);
       }
+      return holders;
     }
-    return selected;
+    if (certificates.size() > 1) {
+      throw CommandException.createUsageError(
+          "%s has %d authorities; give the one to revoke in a file of its own"
+              .formatted(file, certificates.size()));
+    }
+    if (Certificates.isSelfIssued(certificates.getFirst())) {
+      throw CommandException.createUsageError(
+          "%s is a root authority, which cannot be revoked; remove it from the --tls-ca file of every node"
+              .formatted(file));
+    }
+    return certificates;
+  }
+
+  private static boolean isAuthority(X509Certificate certificate) {
+    return certificate.getBasicConstraints() >= 0 || Certificates.isSelfIssued(certificate);
   }
 
   private static BigInteger parseSerialNumber(String text) {
