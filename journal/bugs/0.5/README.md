@@ -61,3 +61,6 @@
 - [Small segments were not limited by the heap](small-segments.md)
 - [`flotilla read` of a compacted topic ended without most keys](read-of-compacted-topic.md)
 - [A restored `compact,delete` topic lost keys to its size limit](size-limit-of-restored-compacted-topic.md)
+- [`flotilla append` could not write short records to a topic with `max.message.bytes`](batches-above-topic-limit.md)
+- [A restore made no progress on a slow link](restore-on-slow-link.md)
+- [At a connection limit, clients with TLS stopped or were locked out](tls-clients-at-connection-limit.md)
