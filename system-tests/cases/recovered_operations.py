@@ -1,10 +1,10 @@
-"""A recovery returns a partition to the group that a running shrink is dropping."""
+"""Operations that a recovery interrupts."""
 
 import time
 
 from harness import wire
-from harness.promise import check_equal, mark_slow
-from harness.support import check_condition, log_event, wait_until
+from harness.promise import check_equal, mark_expected_failure, mark_slow
+from harness.support import check_condition, log_event, poll_until, wait_until
 
 SURVIVOR_ID, LOST_IDS = 6, [4, 5]
 
@@ -43,3 +43,37 @@ def test_shrink_after_recovery_of_both_groups(cluster):
         check_equal((operation["state"], is_explained), ("cancelled", True))
         shrink_id = cluster.submit_operation(type="resize", groups=3, retire_nodes=[])
     check_equal(cluster.wait_for_operation(shrink_id, 60)["state"], "succeeded")
+
+
+def list_voter_counts(cluster):
+    return [len(group["voters"]) for group in cluster.get_status()["groups"]]
+
+
+@mark_slow
+@mark_expected_failure
+def test_paused_raise_after_catalog_recovery(cluster):
+    """The raise from 3 to 5 is paused. A control run cancels it before the catalog is lost."""
+    partition = cluster.create_separate_partition()
+    cluster.add_nodes([7])
+    cluster.append_megabytes(f"auth:{partition}", 2)
+    cluster.run_command("config set max_transfer_rate 256K")
+    operation_id = cluster.submit_operation(type="set_replication_factor", replication_factor=5)
+    poll_until(lambda: cluster.get_operation(operation_id)["state"] == "running", 10, 0.01)
+    action = "cancel" if cluster.is_control else "pause"
+    cluster.require_admin(f"/v1/operations/{operation_id}/{action}", {})
+    cluster.run_command("config set max_transfer_rate unlimited")
+    time.sleep(3)
+    check_condition(list_voter_counts(cluster) == [3, 3], "A group has gained a voter")
+
+    cluster.kill_nodes([1, 2])
+    time.sleep(4)
+    cluster.try_command("group recover catalog --accept-data-loss", timeout_seconds=40)
+    cluster.recover_group(1)
+    poll_until(cluster.is_healthy, 40)
+    time.sleep(10)
+    operation = cluster.get_operation(operation_id)
+    log_event(f"operation={operation} problems={cluster.list_problems()}")
+    check_equal(
+        f"state={operation['state']} voter_counts={list_voter_counts(cluster)}",
+        "state=cancelled voter_counts=[3, 3]",
+    )

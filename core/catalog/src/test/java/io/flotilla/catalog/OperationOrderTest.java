@@ -94,7 +94,8 @@ class OperationOrderTest {
     cluster.runFor(Duration.ofSeconds(10));
 
     assertThat(cluster.listVoterNodeIds(3)).containsExactly(7, 8, 10);
-    assertThat(listProblems()).anyMatch(problem -> problem.contains("IndexOutOfBoundsException"));
+    assertThat(listProblems())
+        .anyMatch(problem -> problem.matches(".*IndexOutOfBoundsException.*cancel it"));
 
     controlOperation(brokenId, Action.CANCEL);
     cluster.runOperation(new Move(List.of("t:0"), 3));

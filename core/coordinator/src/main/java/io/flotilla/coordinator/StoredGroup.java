@@ -127,7 +127,8 @@ final class StoredGroup {
 
   GroupError checkIdentity(MemberIdentity identity) {
     Member member = findMember(identity);
-    if (member == null) {
+    // librdkafka clears its member ID at its own session timeout, and stops if it is fenced.
+    if (member == null || identity.memberId().isEmpty()) {
       return GroupError.UNKNOWN_MEMBER_ID;
     }
     return member.getMemberId().equals(identity.memberId())

@@ -191,11 +191,11 @@ class FetchTest {
   }
 
   @Test
-  void zstdIsWithheldFromVersionsThatPredateIt() throws IOException {
+  void zstdIsServedInVersionsThatPredateIt() throws IOException {
     client.appendBatch("auth", 0, createBatch("zstd", new byte[10]));
     var response = client.call(createFetch(topic, 0, 0), 9, FetchResponseData.class);
-    assertThat(indexPartitions(response).get(0).errorCode())
-        .isEqualTo(Errors.UNSUPPORTED_COMPRESSION_TYPE.code());
+    assertThat(indexPartitions(response).get(0).errorCode()).isZero();
+    assertThat(indexPartitions(response).get(0).records().sizeInBytes()).isPositive();
   }
 
   private FetchResponseData callFetch(FetchRequestData request) throws IOException {

@@ -154,7 +154,7 @@ final class ClusterOperations {
     List<Partition> result = new ArrayList<>();
     for (String topic : topics) {
       List<Partition> partitions = metadata.findCurrentPartitions(topic);
-      if (partitions == null) {
+      if (partitions == null || response.topicErrors().containsKey(topic)) {
         Errors error = response.topicErrors().getOrDefault(topic, Errors.LEADER_NOT_AVAILABLE);
         if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION && !awaitCreation) {
           throw new ClientException("Topic '%s' does not exist".formatted(topic));

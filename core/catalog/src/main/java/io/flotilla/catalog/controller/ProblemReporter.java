@@ -53,7 +53,13 @@ final class ProblemReporter {
         context.getNodeGroupTable().listGroups().stream()
             .flatMap(group -> listLaggingNodeIds(group).stream())
             .toList(),
-        disks -> callback.handleResponse(collectProblems(disks)));
+        disks ->
+            context
+                .steps()
+                .getFailures()
+                .runGuarded(
+                    () -> callback.handleResponse(collectProblems(disks)),
+                    callback::handleResponse));
   }
 
   private List<Integer> listLaggingNodeIds(CatalogGroup group) {
@@ -107,6 +113,13 @@ final class ProblemReporter {
         .getOperations()
         .listUnfinished()
         .forEach(operation -> addBlockedOperation(problems, operation));
+    for (String failure : context.steps().getFailures().listRecentFailures()) {
+      problems.addProblem(
+          AdminResponse.ProblemKind.OPERATION_BLOCKED,
+          failure + ". If an operation causes that, cancel it",
+          _ -> false,
+          "flotilla operation list");
+    }
     return problems.createList();
   }
 

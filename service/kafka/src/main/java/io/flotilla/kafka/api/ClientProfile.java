@@ -123,6 +123,16 @@ public final class ClientProfile {
     return software == Software.JAVA;
   }
 
+  /** Sarama 1.22 ignores the error of InitProducerId, and then produces without idempotence. */
+  public boolean ignoresProducerIdError(short version) {
+    return version == 0 && !isSoftwareNamed();
+  }
+
+  /** The Java client splits an oversized batch of several records, and keeps its sequences. */
+  public boolean splitsBatches() {
+    return software == Software.JAVA;
+  }
+
   /** The Java client removes the duplicates from the group lists of several nodes. */
   public boolean mergesGroupListings() {
     return software == Software.JAVA;

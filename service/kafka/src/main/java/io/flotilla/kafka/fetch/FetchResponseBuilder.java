@@ -9,7 +9,6 @@ import io.flotilla.common.log.Topic;
 import io.flotilla.kafka.api.Brokers;
 import io.flotilla.kafka.api.ErrorMapping;
 import io.flotilla.kafka.api.TopicLookup;
-import io.flotilla.kafka.batch.Codecs;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,7 +25,6 @@ final class FetchResponseBuilder {
   /** kafka-python 2.0 uses version 4, and raises an IndexError for a batch without records. */
   private static final short FIRST_VERSION_WITH_EMPTY_BATCH = 5;
 
-  private static final int FIRST_VERSION_WITH_ZSTD = 10;
   private static final int FIRST_VERSION_WITH_OFFSET_NOT_AVAILABLE = 11;
   private static final int FIRST_VERSION_WITH_LEADER_HINT = 12;
   private static final int FIRST_VERSION_WITH_ENDPOINTS = 16;
@@ -71,9 +69,6 @@ final class FetchResponseBuilder {
     Errors error =
         ErrorMapping.mapReadError(
             result.error(), version >= FIRST_VERSION_WITH_OFFSET_NOT_AVAILABLE);
-    if (version < FIRST_VERSION_WITH_ZSTD && Codecs.containsZstd(result.batches())) {
-      error = Errors.UNSUPPORTED_COMPRESSION_TYPE;
-    }
     Topic topic = partition.topic();
     FetchResponseData.PartitionData data =
         addPartition(

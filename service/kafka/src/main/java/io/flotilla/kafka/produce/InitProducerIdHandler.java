@@ -26,6 +26,11 @@ public final class InitProducerIdHandler implements ApiHandler {
     request.<OptionalLong>callNode(
         backend.logService()::allocateProducerId,
         producerId -> {
+          if (producerId.isEmpty()
+              && request.client().profile.ignoresProducerIdError(request.version())) {
+            request.getConnection().closeAfterResponses();
+            return;
+          }
           request.sendResponse(
               producerId.isPresent()
                   ? new InitProducerIdResponseData().setProducerId(producerId.getAsLong())

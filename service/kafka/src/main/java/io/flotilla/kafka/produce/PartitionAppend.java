@@ -29,6 +29,7 @@ final class PartitionAppend implements LogService.AppendCallback {
   long producerId = RecordBatches.NO_PRODUCER_ID;
   short producerEpoch;
   int baseSequence;
+  int recordCount;
 
   /** False for a batch that was refused before it reached the log service. */
   boolean submitted;
@@ -84,6 +85,7 @@ final class PartitionAppend implements LogService.AppendCallback {
       producerId = RecordBatches.getProducerId(batch, 0);
       producerEpoch = RecordBatches.getProducerEpoch(batch, 0);
       baseSequence = RecordBatches.getBaseSequence(batch, 0);
+      recordCount = RecordBatches.getRecordCount(batch, 0);
     }
     batch = NO_BATCH;
   }

@@ -175,7 +175,11 @@ final class ProduceErrors {
    * ones are acknowledged, so the error is safe then.
    */
   private void deferRefusal(PartitionAppend append, History history) {
-    if (append.baseSequence <= 0 || append.hasRetriableError()) {
+    boolean isSplit =
+        append.error == Errors.MESSAGE_TOO_LARGE
+            && append.recordCount > 1
+            && profile.splitsBatches();
+    if (append.baseSequence <= 0 || append.hasRetriableError() || isSplit) {
       return;
     }
     if (history.deferredSequence == append.baseSequence) {

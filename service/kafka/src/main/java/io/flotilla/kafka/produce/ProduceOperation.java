@@ -1,6 +1,7 @@
 package io.flotilla.kafka.produce;
 
 import io.flotilla.common.log.PartitionService;
+import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.RecordParser;
 import io.flotilla.kafka.api.Backend;
 import io.flotilla.kafka.api.ClientSession;
@@ -83,6 +84,18 @@ final class ProduceOperation extends PipelinedResponse {
 
   /** Has the node thread submit the appends that have no error. */
   void submitToNodeThread() {
+    if (mode == ConnectionPolicy.Mode.FORWARD
+        && appends.stream().anyMatch(PartitionAppend::hasError)) {
+      // After any error, kafkajs reuses the sequences of all partitions of its call.
+      appends.stream()
+          .filter(append -> !append.hasError())
+          .filter(
+              append -> RecordBatches.getProducerId(append.batch, 0) > RecordBatches.NO_PRODUCER_ID)
+          .forEach(
+              append ->
+                  append.refuse(
+                      Errors.NOT_ENOUGH_REPLICAS, "Another batch of the request is refused"));
+    }
     client.connection.submitToNodeThread(new Submission());
   }
 
