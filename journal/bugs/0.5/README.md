@@ -64,3 +64,15 @@
 - [`flotilla append` could not write short records to a topic with `max.message.bytes`](batches-above-topic-limit.md)
 - [A restore made no progress on a slow link](restore-on-slow-link.md)
 - [At a connection limit, clients with TLS stopped or were locked out](tls-clients-at-connection-limit.md)
+- [Abandoned requests use the quota (open)](abandoned-requests-under-quota.md)
+- [A cancelled change of the replication factor is carried out (open)](factor-after-catalog-recovery.md)
+- [A needless rebalance, and a refused commit (open)](open-faults-of-consumer-groups.md)
+- [The client library returned an outdated partition count](outdated-count-in-client-library.md)
+- [Sarama ran without a producer ID](sarama-without-producer-id.md)
+- [Idempotent kafkajs fails permanently after a conflict of sequences (partly open)](sequences-of-kafkajs.md)
+- [A second kafka-python process fails the records of the first (open)](shared-client-ids.md)
+- [A Java producer that split its batches timed out](slow-splits-of-java-batches.md)
+- [A static member was fenced after an outage](static-member-fenced-after-outage.md)
+- [The status page misreports (open)](status-page.md)
+- [Kafka Streams stays blocked after a delivery timeout (open)](streams-after-delivery-timeout.md)
+- [Sarama could not read a partition with a zstd batch](zstd-for-old-fetch-versions.md)

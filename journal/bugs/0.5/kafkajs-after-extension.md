@@ -10,6 +10,9 @@ is affected, because the built-in partitioners use the same metadata.
 **Fix.** A connection with a single leader remembers the cluster's next partition ID at its last Metadata response, or at its first Produce request. If a request names a topic with a later partition, the node
 refuses it whole and retriably, and so all requests of the next second. kafkajs then refreshes, and repeats each call. That covers a recreated topic with more partitions too.
 
+A model-made test then lost records in two ways: a refresh overtook a waiting call, and 2,000 waiting calls outlasted the second. So a Metadata response that shows an extension also starts the refusal, at the next request for that
+topic within 4 s. After its first second the refusal lasts until a request has a new partition, since calls leave the client in order, or until a pause of 200 ms, and for 4 s at most.
+
 | Option | Why not |
 | --- | --- |
 | Close the connection at that request | Built first. All 20 concurrent calls of a plain producer were complete, but only 1 of 20 of an idempotent one. Its waiting calls reconnect with their old division |
@@ -19,9 +22,9 @@ refuses it whole and retriably, and so all requests of the next second. kafkajs 
 | Close idle connections at the extension | kafkajs reconnects without a refresh |
 
 **What stays open.** A call that has only new partitions sends no request at all, and the client refreshes only by its own timer or after an error. So no server can affect it. The first request of a
-connection without Metadata is trusted, as are waiting calls that take over a second to be refused, and a request with `acks: 0` is processed, because its client would not notice a refusal.
+connection without Metadata is trusted, as are waiting calls that take over 4 s to be refused or, after the first second, have a round trip above 200 ms, and a request with `acks: 0` is processed, because its client would not notice a refusal.
 
-**Cost.** A stall of 1 to 2.5 s and up to three retries per kafkajs producer and extension of a topic that it uses; without retries, the calls of that second fail. One retry for idempotent Sarama with Produce versions 5 to 7.
+**Cost.** A stall of 1 to 2.5 s and up to three retries per kafkajs producer and extension of a topic that it uses, or 4 s and four retries for a busy one that uses no new partition; without retries, the calls of that second fail. One retry for idempotent Sarama with Produce versions 5 to 7.
 
-**Tests.** `KafkajsErrorsTest.extensionRefusesOnlyClientThatOmitsUnknownPartitions` and `extended_topics.calls_for_old_and_new_partition`, with 20 concurrent calls.
+**Tests.** `KafkajsErrorsTest.extensionRefusesOnlyClientThatOmitsUnknownPartitions` and `extended_topics.calls_for_old_and_new_partition`, with 20 concurrent calls, and `kafkajs_extension_races`.
 `call_for_new_partition_alone` is expected to fail.

@@ -66,6 +66,24 @@ class KafkajsErrorsTest {
     assertThat(cluster.getEndOffset(0)).isEqualTo(expectedError == Errors.NONE ? 3 : 2);
     Thread.sleep(1_000);
     assertThat(callProduce(createRequest(1, producerEpoch))).containsExactly(Errors.NONE);
+    assertThat(cluster.getEndOffset(0)).isEqualTo(expectedError == Errors.NONE ? 4 : 3);
+  }
+
+  @Test
+  void callsBehindRefreshAreRefusedUntilOneHasNewPartition() throws Exception {
+    cluster.setFormatVersion(4);
+    assertThat(callProduce(createRequest(1, 0))).containsExactly(Errors.NONE);
+    cluster.changeUnpublishedTopic(
+        cluster.getView().getTopics().get("auth"), new TopicChange.Extend(3));
+    cluster.runOnNodeThread(cluster::publishView);
+    client.call(TestRequests.createMetadata("auth"), 6, MetadataResponseData.class);
+
+    assertThat(callProduce(createRequest(1, 0))).containsExactly(Errors.LEADER_NOT_AVAILABLE);
+
+    Thread.sleep(1_000);
+    assertThat(callProduce(createProduce("auth", 2, TestBatches.createBatchWithEpoch(1, 0))))
+        .containsExactly(Errors.NONE);
+    assertThat(cluster.getEndOffset(0)).isOne();
   }
 
   @Test

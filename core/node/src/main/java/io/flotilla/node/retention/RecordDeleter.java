@@ -60,7 +60,7 @@ public final class RecordDeleter {
   private void deleteLocally(Deletion deletion, Consumer<LogService.Offsets> callback) {
     ServingGroup group = router.findServingGroup(deletion.partitionId);
     // Release 0.4 forwards -1 for the end offset, which can have grown since. The refusal sends its
-    // client to this node.
+    // client to this node, except kafkajs, for which that node stays the leader.
     if (group == null || deletion.offset < 0) {
       callback.accept(createFailure(LogError.NOT_LEADER));
       return;

@@ -16,7 +16,9 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,13 +117,15 @@ public final class ConnectionPolicy implements RedirectPolicy {
    * Returns whether a Produce request in {@link Mode#FORWARD} must be refused, because it can lack
    * records. See {@link PartitionCountFence}.
    */
-  public boolean canOmitRecords(Request request, byte[] batch, Stream<String> topicNames) {
+  public boolean canOmitRecords(
+      Request request, byte[] batch, Supplier<Stream<TopicPartition>> partitions) {
     return !splitCalls
         && !request.client().profile.failsAtRedirect(request, batch)
         && countFence.refusesRequest(
             backend.getView(),
-            topicNames,
-            () -> ClientProfile.isPlainKafkajsBatch(batch) || wasShownSingleLeader(request));
+            partitions,
+            () -> ClientProfile.isPlainKafkajsBatch(batch) || wasShownSingleLeader(request),
+            System.nanoTime());
   }
 
   /**
@@ -207,7 +211,7 @@ public final class ConnectionPolicy implements RedirectPolicy {
       return OptionalInt.empty();
     }
     splitCalls = false;
-    countFence.recordMetadata(view);
+    countFence.recordMetadata(view, System.nanoTime());
     ForwardingStatus status = backend.forwardingStatus();
     status.recordSingleLeaderClient(clientKey);
     List<Integer> leaderIds =

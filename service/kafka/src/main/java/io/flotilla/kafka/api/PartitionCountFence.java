@@ -4,7 +4,9 @@ import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.Topic;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Refuses the Produce requests of one connection whose client can know too few partitions of a
@@ -15,37 +17,100 @@ import java.util.stream.Stream;
 final class PartitionCountFence {
   /**
    * kafkajs divides a call before it waits for the earlier ones, so outdated requests follow its
-   * refresh. This is the time to refuse them all, and uses three of its five retries at most.
+   * refresh. A refusal for this time uses three of its five retries at most.
    */
-  private static final long REFUSAL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long MIN_REFUSAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A refusal for this time leaves kafkajs its last retry. */
+  private static final long MAX_REFUSAL_NANOS = Duration.ofSeconds(4).toNanos();
+
+  /** After such a pause, no call waits in the client. */
+  private static final long MIN_PAUSE_NANOS = Duration.ofMillis(200).toNanos();
 
   private static final int UNKNOWN = -1;
 
   /** The cluster's next partition ID when the client last had the counts. */
   private int knownIdLimit = UNKNOWN;
 
-  private long refusalEndNanos = System.nanoTime();
+  /** The {@link #knownIdLimit} with which waiting calls can have been divided, if it was lower. */
+  private int waitingIdLimit = UNKNOWN;
 
-  void recordMetadata(ClusterView view) {
+  private boolean refusing;
+  private long startNanos;
+  private long lastRefusalNanos;
+
+  void recordMetadata(ClusterView view, long nowNanos) {
+    if (knownIdLimit < view.getNextPartitionId() && !canHaveWaitingCalls(nowNanos)) {
+      waitingIdLimit = knownIdLimit;
+      refusing = false;
+      startNanos = nowNanos;
+    }
     knownIdLimit = view.getNextPartitionId();
   }
 
   /** Other clients than kafkajs have few retries, and are refused once. */
-  boolean refusesRequest(ClusterView view, Stream<String> topicNames, BooleanSupplier isKafkajs) {
+  boolean refusesRequest(
+      ClusterView view,
+      Supplier<Stream<TopicPartition>> partitions,
+      BooleanSupplier isKafkajs,
+      long nowNanos) {
     if (knownIdLimit == UNKNOWN) {
-      recordMetadata(view);
+      recordMetadata(view, nowNanos);
     }
     if (knownIdLimit < view.getNextPartitionId()
-        && topicNames.anyMatch(name -> hasUnknownPartition(view, name))) {
-      recordMetadata(view);
-      refusalEndNanos = System.nanoTime() + REFUSAL_NANOS;
+        && partitions.get().anyMatch(partition -> findLastId(view, partition) >= knownIdLimit)) {
+      recordMetadata(view, nowNanos);
+      return startRefusal(nowNanos);
+    }
+    if (!canHaveWaitingCalls(nowNanos) || !isKafkajs.getAsBoolean()) {
+      return false;
+    }
+    if (refusing && nowNanos - startNanos < MIN_REFUSAL_NANOS) {
+      lastRefusalNanos = nowNanos;
       return true;
     }
-    return System.nanoTime() - refusalEndNanos < 0 && isKafkajs.getAsBoolean();
+    // Calls leave the client in order, so none behind one with a new partition is outdated.
+    if (partitions.get().anyMatch(partition -> isAdded(view, partition))
+        || (refusing && nowNanos - lastRefusalNanos >= MIN_PAUSE_NANOS)) {
+      waitingIdLimit = UNKNOWN;
+      return false;
+    }
+    lastRefusalNanos = nowNanos;
+    return refusing
+        || (partitions.get().anyMatch(partition -> isExtended(view, partition))
+            && startRefusal(nowNanos));
   }
 
-  private boolean hasUnknownPartition(ClusterView view, String topicName) {
+  private boolean canHaveWaitingCalls(long nowNanos) {
+    return waitingIdLimit != UNKNOWN && nowNanos - startNanos < MAX_REFUSAL_NANOS;
+  }
+
+  private boolean startRefusal(long nowNanos) {
+    refusing = true;
+    startNanos = nowNanos;
+    lastRefusalNanos = nowNanos;
+    return true;
+  }
+
+  private boolean isExtended(ClusterView view, TopicPartition partition) {
+    return findId(view, partition.topic(), 0) < waitingIdLimit
+        && findLastId(view, partition) >= waitingIdLimit;
+  }
+
+  private boolean isAdded(ClusterView view, TopicPartition partition) {
+    return isExtended(view, partition)
+        && findId(view, partition.topic(), partition.partition()) >= waitingIdLimit;
+  }
+
+  private static int findId(ClusterView view, String topicName, int index) {
     Topic topic = view.getTopics().get(topicName);
-    return topic != null && topic.partitionIds()[topic.partitionIds().length - 1] >= knownIdLimit;
+    return topic == null || index < 0 || index >= topic.partitionIds().length
+        ? UNKNOWN
+        : topic.partitionIds()[index];
+  }
+
+  private static int findLastId(ClusterView view, TopicPartition partition) {
+    Topic topic = view.getTopics().get(partition.topic());
+    return topic == null ? UNKNOWN : topic.partitionIds()[topic.partitionIds().length - 1];
   }
 }

@@ -12,6 +12,7 @@ import io.flotilla.kafka.network.PipelinedResponse;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -79,7 +80,11 @@ final class ProduceOperation extends PipelinedResponse {
     return mode == ConnectionPolicy.Mode.FORWARD
         && acks != 0
         && client.policy.canOmitRecords(
-            request, appends.getFirst().batch, appends.stream().map(append -> append.topicName));
+            request,
+            appends.getFirst().batch,
+            () ->
+                appends.stream()
+                    .map(append -> new TopicPartition(append.topicName, append.partitionIndex)));
   }
 
   /** Has the node thread submit the appends that have no error. */

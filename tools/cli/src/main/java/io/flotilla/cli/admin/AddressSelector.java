@@ -27,6 +27,10 @@ final class AddressSelector {
   /** Of the first selected node. Another cluster can reuse the address of a node that has left. */
   private @Nullable String clusterId;
 
+  @Nullable String findClusterId() {
+    return clusterId;
+  }
+
   /** Returns the address that answers first. Earlier addresses are probed earlier. */
   HostAndPort selectAddress(List<HostAndPort> addresses) throws IOException, InterruptedException {
     BlockingQueue<ProbeResult> results = new LinkedBlockingQueue<>();

@@ -56,6 +56,11 @@ public final class AdminConnection {
     this.addresses = new ArrayList<>(addresses);
   }
 
+  /** Returns null until a node has named its cluster, which those of release 0.4 do not. */
+  @Nullable String findClusterId() {
+    return selector.findClusterId();
+  }
+
   /** Adds the admin ports of all nodes, so that a long wait outlives the nodes that were named. */
   public void discoverAddresses(AdminResponse.Status status) {
     for (AdminResponse.NodeStatus node : status.nodes()) {

@@ -70,6 +70,7 @@ public final class GroupCommand {
     LostNodeCheck.checkLostNodes(
         plan,
         connection.execute(new AdminRequest.GetStatus(), AdminResponse.Status.class),
+        connection.findClusterId(),
         address -> admin.createConnection(List.of(address)));
     plan =
         connection.execute(

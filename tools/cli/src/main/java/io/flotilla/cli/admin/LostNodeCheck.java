@@ -15,11 +15,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds lost members that are only cut off from their peers. They need no catalog to acknowledge
  * appends, so nothing in the cluster can stop them, but their other ports can still be reachable.
- * Whatever answers there counts as the node, unless its status shows another cluster.
+ * Whatever answers there counts as the node, unless it names another cluster or is another node.
  */
 final class LostNodeCheck {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
@@ -33,6 +34,7 @@ final class LostNodeCheck {
   static void checkLostNodes(
       AdminResponse.RecoveryPlan plan,
       AdminResponse.Status status,
+      @Nullable String clusterId,
       Function<HostAndPort, AdminConnection> connectionFactory)
       throws InterruptedException {
     List<Integer> runningIds = new ArrayList<>();
@@ -45,8 +47,7 @@ final class LostNodeCheck {
               .filter(address -> answersLivenessCheck(node.id(), address));
       if (isSilentToPeers(node)
           && (adminAddress.isPresent()
-              ? !isForeign(
-                  node.id(), plan.node(), status, connectionFactory.apply(adminAddress.get()))
+              ? !isForeign(node.id(), clusterId, connectionFactory.apply(adminAddress.get()))
               : HostAndPort.parseAddress(node.kafkaAddress())
                   .filter(LostNodeCheck::keepsConnectionOpen)
                   .isPresent())) {
@@ -107,28 +108,24 @@ final class LostNodeCheck {
     }
   }
 
-  /**
-   * Another cluster can use the address, or the original of a restored copy. Those know the
-   * survivor under another address, if at all. A refused request proves nothing.
-   */
+  /** A refused request proves nothing, and neither does a topology from before the failure. */
   private static boolean isForeign(
-      int nodeId, int survivorNodeId, AdminResponse.Status status, AdminConnection connection)
+      int nodeId, @Nullable String clusterId, AdminConnection connection)
       throws InterruptedException {
-    AdminResponse.Status remote;
+    boolean isOtherNode;
     try {
-      remote = connection.execute(new AdminRequest.GetStatus(), AdminResponse.Status.class);
+      isOtherNode =
+          connection
+              .execute(new AdminRequest.GetStatus(), AdminResponse.Status.class)
+              .nodes()
+              .stream()
+              .noneMatch(
+                  node -> node.id() == nodeId && node.state() != AdminResponse.NodeState.DOWN);
     } catch (CommandException _) {
-      return false;
+      isOtherNode = false;
     }
-    return !findPeerAddress(remote, survivorNodeId).equals(findPeerAddress(status, survivorNodeId))
-        || remote.nodes().stream()
-            .noneMatch(node -> node.id() == nodeId && node.state() != AdminResponse.NodeState.DOWN);
-  }
-
-  private static Optional<String> findPeerAddress(AdminResponse.Status status, int nodeId) {
-    return status.nodes().stream()
-        .filter(node -> node.id() == nodeId)
-        .map(AdminResponse.NodeStatus::peerAddress)
-        .findFirst();
+    String remoteClusterId = connection.findClusterId();
+    return isOtherNode
+        || (clusterId != null && remoteClusterId != null && !clusterId.equals(remoteClusterId));
   }
 }

@@ -55,20 +55,29 @@ class LostNodeCheckTest {
   }
 
   @Test
-  void refusesNodeThatRefusesStatusRequest() throws Exception {
+  void refusesNodeThatRefusesStatusRequest() {
+    assertThatThrownBy(() -> checkRefusingNode("a")).hasMessageContaining("nodes 4 are not lost");
+  }
+
+  @Test
+  void acceptsNodeOfAnotherCluster() {
+    assertThatCode(() -> checkRefusingNode("b")).doesNotThrowAnyException();
+  }
+
+  private static void checkRefusingNode(String clusterId) throws Exception {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 10);
     server.createContext(
         "/",
         exchange -> {
           boolean isLivenessCheck =
               exchange.getRequestURI().getPath().equals(AdminCall.LIVENESS_PATH);
+          exchange.getResponseHeaders().add(AdminCall.CLUSTER_ID_HEADER, clusterId);
           exchange.sendResponseHeaders(isLivenessCheck ? 200 : 401, -1);
           exchange.close();
         });
     server.start();
     try {
-      assertThatThrownBy(() -> checkLostNode(server.getAddress().getPort(), CLOSED_PORT))
-          .hasMessageContaining("nodes 4 are not lost");
+      checkLostNode(server.getAddress().getPort(), CLOSED_PORT);
     } finally {
       server.stop(0);
     }
@@ -97,6 +106,7 @@ class LostNodeCheckTest {
             new AdminResponse.CatalogStatus(1, 1, List.of(1), List.of()),
             List.of(node),
             List.of()),
+        /* clusterId= */ "a",
         address -> new AdminConnection(List.of(address), Credentials.NONE));
   }
 }
