@@ -3,7 +3,7 @@
 import signal
 import time
 
-from harness import network, wire
+from harness import network, releases, wire
 from harness.file_systems import copy_directory
 from harness.promise import check_equal, check_promise, mark_ci, mark_slow
 from harness.support import check_condition, poll_until, wait_until
@@ -262,3 +262,33 @@ def test_lost_disk_during_replacement(cluster):
     cluster.run_command("node confirm-disk 1 3 4 --yes")
     acknowledged |= check_append(cluster, partition, "the confirmation")
     check_no_loss(cluster, partition, acknowledged)
+
+
+def test_init_of_only_voter_after_reboot(cluster):
+    """A control run restarts only the process."""
+    cluster.seed_ids = [1]
+    cluster.start_nodes([1])
+    cluster.stop_nodes([1])
+    if not cluster.is_control:
+        cluster.nodes[1].change_boot_id()
+    cluster.start_nodes([1])
+    command_line = "init --groups 1 --expected-nodes 1 --replication-factor 1"
+    result = cluster.try_command(command_line, timeout_seconds=40)
+    check_promise(not result.returncode, "init succeeds", result.stderr)
+    cluster.create_topic("auth")
+    check_append(cluster, 0, "the initialization")
+
+
+@mark_slow
+def test_automatic_confirmation_beside_previous_release(cluster):
+    """Node 3 is dead, and node 1 reboots. Only node 1 is upgraded, and none in a control run."""
+    releases.select_previous_release(cluster, [1, 2, 3], format_version=4)
+    partition, _ = initialize_cluster(cluster, 3)
+    cluster.run_command("config set auto_confirm_reboots true")
+    if not cluster.is_control:
+        releases.upgrade_nodes(cluster, [1])
+    time.sleep(3)
+    cluster.kill_nodes([1, 3])
+    cluster.nodes[1].change_boot_id()
+    cluster.start_nodes([1])
+    check_append(cluster, partition, "the reboot")

@@ -3,13 +3,14 @@
 import re
 import time
 
-from harness import wire
+from harness import releases, wire
 from harness.bench import Bench
-from harness.promise import check_equal, check_promise, mark_ci, mark_slow
+from harness.promise import check_equal, check_promise, mark_ci, mark_expected_failure, mark_slow
 from harness.support import check_condition
 
 NODE_IDS = range(1, 7)
 CORRUPT_POSITION = 50_000
+REDUCTION = "resize --replication-factor 1"
 
 
 def check_voters(cluster, expected_count):
@@ -41,9 +42,8 @@ def test_raise_and_lower_under_load(cluster):
     check_promise(bench.is_history_valid(), "the history verifies", phases)
 
 
-@mark_ci
-def test_reduction_to_corrupt_voter(cluster):
-    """Only the voter that remains has a corrupt byte. A control run scrubs that node first."""
+def prepare_reduction(cluster):
+    """Returns acknowledged values, and the node that a reduction to one voter keeps."""
     cluster.initialize(3, 1)
     cluster.create_topic("auth", 2)
     acknowledged = {}
@@ -53,22 +53,83 @@ def test_reduction_to_corrupt_voter(cluster):
     # These appends cause a checkpoint, after which only the segment file has the first records.
     cluster.append_megabytes("auth:1", 40)
     time.sleep(10)
+    return acknowledged, find_remaining_node(cluster)
 
-    plan = cluster.run_command("resize --replication-factor 1 --dry-run")
+
+def find_remaining_node(cluster):
+    plan = cluster.run_command(f"{REDUCTION} --dry-run")
     removed_ids = set(map(int, re.findall(r"voter of group 1 on node (\d+)", plan)))
     (remaining_id,) = {1, 2, 3} - removed_ids
-    with cluster.nodes[remaining_id].list_segment_files()[0].open("r+b", 0) as segment_file:
-        segment_file.seek(CORRUPT_POSITION)
-        byte = segment_file.read(1)[0]
-        segment_file.seek(CORRUPT_POSITION)
-        segment_file.write(bytes([byte ^ 1]))
-    if cluster.is_control:
-        cluster.run_command(f"node scrub {remaining_id} --wait")
-        cluster.wait_until_healthy()
+    return cluster.nodes[remaining_id]
 
-    cluster.run_command("resize --replication-factor 1 --wait --yes")
-    check_condition(cluster.get_group()["voters"] == [remaining_id], "Another voter has remained")
-    cluster.stop_nodes([1, 2, 3])
-    cluster.start_nodes([remaining_id])
+
+def flip_bit(cluster, path, position):
+    """Does nothing in a control run."""
+    with path.open("r+b", 0) as damaged_file:
+        damaged_file.seek(position)
+        byte = damaged_file.read(1)[0]
+        damaged_file.seek(position)
+        damaged_file.write(bytes([byte if cluster.is_control else byte ^ 1]))
+
+
+def reduce_to_node(cluster, node):
+    cluster.run_command(f"{REDUCTION} --wait --yes")
+    check_condition(cluster.get_group()["voters"] == [node.node_id], "Another voter has remained")
+
+
+def check_no_loss_after_kill(cluster, node, acknowledged):
+    cluster.kill_nodes([node.node_id])
+    cluster.start_nodes([node.node_id])
     stored = wire.read_values(cluster, 0)
     check_equal(f"lost_count={wire.count_lost_values(acknowledged, stored)}", "lost_count=0")
+
+
+@mark_ci
+def test_reduction_to_corrupt_voter(cluster):
+    acknowledged, node = prepare_reduction(cluster)
+    flip_bit(cluster, node.list_segment_files()[0], CORRUPT_POSITION)
+    reduce_to_node(cluster, node)
+    check_no_loss_after_kill(cluster, node, acknowledged)
+
+
+def test_reduction_to_corrupt_manifest(cluster):
+    acknowledged, node = prepare_reduction(cluster)
+    for path in node.data_directory.glob("replicas/group-*.manifest"):
+        flip_bit(cluster, path, path.stat().st_size // 2)
+    reduce_to_node(cluster, node)
+    check_no_loss_after_kill(cluster, node, acknowledged)
+
+
+@mark_expected_failure
+def test_reduction_to_corrupt_wal(cluster):
+    """The bit is in the record of an append that follows the last periodic checkpoint."""
+    acknowledged, node = prepare_reduction(cluster)
+    acknowledged |= wire.append_values(cluster, 0, [b"only-in-the-wal"])
+    time.sleep(1)
+    for path in node.data_directory.glob("wal/*"):
+        if (position := path.read_bytes().find(b"only-in-the-wal")) >= 0:
+            flip_bit(cluster, path, position)
+    reduce_to_node(cluster, node)
+    check_no_loss_after_kill(cluster, node, acknowledged)
+
+
+@mark_slow
+def test_reduction_to_corrupt_voter_on_previous_release(cluster):
+    """The remaining voter runs release 0.4, whose leader does not scan before a removal."""
+    releases.select_previous_release(cluster, [1, 2, 3], format_version=4)
+    acknowledged, node = prepare_reduction(cluster)
+    releases.upgrade_nodes(cluster, sorted({1, 2, 3} - {node.node_id}))
+    # The catalog's leader must run this release, and the group's leader need not.
+    cluster.run_command(f"node maintenance start {node.node_id} --wait")
+    cluster.run_command(f"node maintenance stop {node.node_id} --wait")
+    check_condition(cluster.get_status()["catalog"]["leader"] != node.node_id, "It leads the catalog")
+    operation_id = cluster.submit_operation(type="set_replication_factor", replication_factor=1)
+    operation = cluster.wait_for_operation(operation_id, 10)
+    check_promise(
+        "upgrade finish" in str(operation["blocked_reason"]), "the reduction waits", operation
+    )
+    flip_bit(cluster, node.list_segment_files()[0], CORRUPT_POSITION)
+    releases.upgrade_nodes(cluster, [node.node_id])
+    cluster.run_command("upgrade finish --yes")
+    check_equal(cluster.wait_for_operation(operation_id, 60)["state"], "succeeded")
+    check_no_loss_after_kill(cluster, node, acknowledged)

@@ -58,6 +58,7 @@ public final class Cluster {
   private final FullStopBarrier fullStopBarrier;
   private final RouteDistribution routeDistribution;
   private @Nullable InitProposer initProposer;
+  private @Nullable InitAcceptor initAcceptor;
 
   private Cluster(
       ClusterContext context,
@@ -125,7 +126,7 @@ public final class Cluster {
   public void start(Listener listener) {
     var discovery =
         new Discovery(context, identity, topologies, addresses, routeDistribution, listener);
-    InitAcceptor.serve(context.messenger(), identity, discovery);
+    initAcceptor = InitAcceptor.serve(context.messenger(), identity, discovery);
     initProposer = new InitProposer(context, discovery);
     discovery.start();
   }
@@ -159,6 +160,13 @@ public final class Cluster {
   /** Returns whether the node has joined and has had no fatal error. */
   public boolean isJoined() {
     return context.messenger().getClusterId() != NO_CLUSTER;
+  }
+
+  /** Returns whether this process has voted for the init of its cluster, and so precedes it. */
+  public boolean hasTakenPartInInit() {
+    return getClusterId() != NO_CLUSTER
+        && initAcceptor != null
+        && initAcceptor.getAcceptedClusterId() == getClusterId();
   }
 
   /** Returns the outcome of init, which every member keeps, or null before the first join. */

@@ -35,18 +35,25 @@ final class InitAcceptor {
 
   private final IdentityStore identity;
   private final Discovery discovery;
+  private long acceptedClusterId = Messenger.NO_CLUSTER;
 
   private InitAcceptor(IdentityStore identity, Discovery discovery) {
     this.identity = identity;
     this.discovery = discovery;
   }
 
-  static void serve(Messenger messenger, IdentityStore identity, Discovery discovery) {
+  static InitAcceptor serve(Messenger messenger, IdentityStore identity, Discovery discovery) {
     InitAcceptor acceptor = new InitAcceptor(identity, discovery);
     messenger.serveDiscovery(
         PREPARE, (_, ballot, responder) -> acceptor.vote(ballot, null, responder));
     messenger.serveDiscovery(
         ACCEPT, (_, proposal, responder) -> acceptor.vote(proposal.ballot, proposal, responder));
+    return acceptor;
+  }
+
+  /** Returns the cluster whose founding this process has accepted last, if any. */
+  long getAcceptedClusterId() {
+    return acceptedClusterId;
   }
 
   private void vote(Ballot ballot, @Nullable Proposal proposal, Consumer<Vote> responder) {
@@ -54,6 +61,9 @@ final class InitAcceptor {
     if (!discovery.canTakePartInInit() || ballot.compareTo(state.promised) < 0) {
       responder.accept(new Vote(false, state.promised, null));
       return;
+    }
+    if (proposal != null) {
+      acceptedClusterId = proposal.bootstrapRecord.clusterId();
     }
     Proposal earlier = proposal == null ? state.accepted : null;
     identity.saveInitState(

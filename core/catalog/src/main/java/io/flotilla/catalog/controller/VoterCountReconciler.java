@@ -152,6 +152,10 @@ final class VoterCountReconciler {
       CatalogGroup group, NodeMonitor.Leader leader, Member outgoing) {
     List<Member> remaining =
         group.configuration().voters().stream().filter(voter -> !voter.equals(outgoing)).toList();
+    // A leader that runs release 0.4 would remove the voter without a scan of the remaining copies.
+    if (remaining.size() < 3 && context.steps().getMessenger().getFormatVersion() < 5) {
+      return "the upgrade is pending; run 'flotilla upgrade finish'";
+    }
     List<Member> impaired =
         remaining.stream().filter(voter -> !isIntact(group, leader, voter)).toList();
     boolean intact = isIntact(group, leader, outgoing);

@@ -18,9 +18,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the voters that remain after a removal scan and repair their segments while the outgoing
- * voter still has its copy. With fewer than three of them, damage that nothing has read yet can
- * make that copy the last intact one.
+ * Lets the voters that remain after a removal scan and repair their segments, and rewrite their
+ * manifests, while the outgoing voter still has its copy. With fewer than three of them, damage
+ * that nothing has read yet can make that copy the last intact one.
  */
 final class RemainingCopyCheck {
   private static final Endpoint<Query, Result> ENDPOINT =
@@ -36,8 +36,22 @@ final class RemainingCopyCheck {
 
   private record Result(long replicaId, long unverifiedBytes) {}
 
-  /** {@code startSequence} is a verification sequence of the store. */
-  private record Scan(long configurationIndex, long startSequence, long lastQueryNanos) {}
+  private static final class Scan {
+    final long replicaId;
+    final long configurationIndex;
+
+    /** A verification sequence of the store. */
+    final long startSequence;
+
+    long lastQueryNanos;
+    boolean manifestWritten;
+
+    Scan(long replicaId, long configurationIndex, long startSequence) {
+      this.replicaId = replicaId;
+      this.configurationIndex = configurationIndex;
+      this.startSequence = startSequence;
+    }
+  }
 
   private final Scheduler scheduler;
   private final Messenger messenger;
@@ -79,7 +93,7 @@ final class RemainingCopyCheck {
     for (Member voter : voters) {
       Result result = resultsByNode.get(voter.nodeId());
       if (result == null || result.replicaId != voter.replicaId()) {
-        return "node %d has not verified its segments: it is unreachable, slow, or runs release 0.4"
+        return "node %d has not verified its segments: it is unreachable or slow"
             .formatted(voter.nodeId());
       }
       if (result.unverifiedBytes > 0) {
@@ -92,24 +106,44 @@ final class RemainingCopyCheck {
 
   private void handleQuery(Query query, Consumer<Result> responder) {
     Replica replica = host.findReplica(query.groupId);
-    if (replica == null || replica.getAppliedConfiguration().index() != query.configurationIndex) {
+    if (replica == null
+        || replica.isFrozen()
+        || replica.getAppliedConfiguration().index() != query.configurationIndex) {
       return;
     }
-    long nowNanos = scheduler.getNanoTime();
-    Scan previous = scansByGroup.get(query.groupId);
-    long startSequence =
-        previous != null
-                && previous.configurationIndex == query.configurationIndex
-                && nowNanos - previous.lastQueryNanos <= MAX_QUERY_INTERVAL_NANOS
-            ? previous.startSequence
-            : store.advanceVerificationSequence();
-    scansByGroup.put(query.groupId, new Scan(query.configurationIndex, startSequence, nowNanos));
+    Scan scan = continueScan(replica, query.configurationIndex);
     new ReadinessCheck(
             scheduler,
             store,
             replica,
-            host.getRemainingCopyBytes(query.groupId),
-            segment -> replica.requestCompleteCopy(segment, startSequence))
+            host.getRemainingCopyBytes(query.groupId) + (scan.manifestWritten ? 0 : 1),
+            segment -> replica.requestCompleteCopy(segment, scan.startSequence))
         .start(bytes -> responder.accept(new Result(replica.getMember().replicaId(), bytes)));
+  }
+
+  private Scan continueScan(Replica replica, long configurationIndex) {
+    long nowNanos = scheduler.getNanoTime();
+    scansByGroup
+        .values()
+        .removeIf(scan -> nowNanos - scan.lastQueryNanos > MAX_QUERY_INTERVAL_NANOS);
+    Scan scan = scansByGroup.get(replica.getGroupId());
+    if (scan == null
+        || scan.replicaId != replica.getMember().replicaId()
+        || scan.configurationIndex != configurationIndex) {
+      scan = startScan(replica, configurationIndex);
+      scansByGroup.put(replica.getGroupId(), scan);
+    }
+    scan.lastQueryNanos = nowNanos;
+    return scan;
+  }
+
+  private Scan startScan(Replica replica, long configurationIndex) {
+    var scan =
+        new Scan(
+            replica.getMember().replicaId(),
+            configurationIndex,
+            store.advanceVerificationSequence());
+    host.getCheckpointer().checkpointUrgently(replica, () -> scan.manifestWritten = true);
+    return scan;
   }
 }

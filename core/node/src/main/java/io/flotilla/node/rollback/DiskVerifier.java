@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.Topologies;
+import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.DiskConfirmation;
 import io.flotilla.cluster.protocol.DiskConfirmation.WaitCause;
 import io.flotilla.cluster.protocol.DiskConfirmation.WaitingReplica;
@@ -97,6 +98,14 @@ public final class DiskVerifier {
   /** Must precede the first message of any replica to a member of the cluster. */
   public void handleJoin() {
     files.supersedeUnjoinedMarker();
+    // No snapshot from before this process has a later state of a cluster that it has founded.
+    // Replicated groups need no exception, because their voters answer each other.
+    BootstrapRecord bootstrapRecord = cluster.findBootstrapRecord();
+    if (bootstrapRecord != null
+        && bootstrapRecord.replicationFactor() == 1
+        && cluster.hasTakenPartInInit()) {
+      confirmReboot();
+    }
     var marker =
         new JoinMarker(runtime, cluster.getLocalNode().directoryId(), cluster.findCopyId());
     long startId = files.getHistory().getLastStartId();

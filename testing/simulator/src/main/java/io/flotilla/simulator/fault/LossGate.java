@@ -3,6 +3,7 @@ package io.flotilla.simulator.fault;
 import static java.util.Objects.requireNonNull;
 
 import io.flotilla.raft.Member;
+import io.flotilla.raft.RaftStatus;
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.HashMap;
@@ -74,9 +75,8 @@ final class LossGate {
   /** Returns how many nodes are a minority of every present or requested membership. */
   int getToleratedLossCount() {
     int minVoterCount =
-        cluster.listNodes().stream()
-            .flatMap(node -> node.listReplicas().stream())
-            .map(replica -> replica.getRaft().getConfiguration())
+        cluster.getGroupStatuses().values().stream()
+            .map(RaftStatus::configuration)
             .flatMap(
                 configuration -> Stream.of(configuration.voters(), configuration.outgoingVoters()))
             .filter(voters -> !voters.isEmpty())

@@ -75,8 +75,8 @@ public final class OperatorWorkload implements Workload {
   }
 
   /**
-   * Needs the latest format version. No reduction verifies the WAL or a manifest, so the factor
-   * stays at 3 or more while {@code latentDamage} holds.
+   * Needs the latest format version. No reduction verifies the WAL, so the factor stays at 3 or
+   * more while {@code latentDamage} holds.
    */
   public void enableReplicationFactorChanges(BooleanSupplier latentDamage) {
     hasLatentDamage = latentDamage;
