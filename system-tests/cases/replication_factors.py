@@ -5,11 +5,12 @@ import time
 
 from harness import releases, wire
 from harness.bench import Bench
-from harness.promise import check_equal, check_promise, mark_ci, mark_expected_failure, mark_slow
+from harness.promise import check_equal, check_promise, mark_ci, mark_slow
 from harness.support import check_condition
 
 NODE_IDS = range(1, 7)
 CORRUPT_POSITION = 50_000
+WAL_VALUE = b"only-in-the-wal"
 REDUCTION = "resize --replication-factor 1"
 
 
@@ -100,15 +101,14 @@ def test_reduction_to_corrupt_manifest(cluster):
     check_no_loss_after_kill(cluster, node, acknowledged)
 
 
-@mark_expected_failure
 def test_reduction_to_corrupt_wal(cluster):
     """The bit is in the record of an append that follows the last periodic checkpoint."""
     acknowledged, node = prepare_reduction(cluster)
-    acknowledged |= wire.append_values(cluster, 0, [b"only-in-the-wal"])
+    acknowledged |= wire.append_values(cluster, 0, [WAL_VALUE])
     time.sleep(1)
-    for path in node.data_directory.glob("wal/*"):
-        if (position := path.read_bytes().find(b"only-in-the-wal")) >= 0:
-            flip_bit(cluster, path, position)
+    paths = [path for path in node.data_directory.glob("wal/*") if WAL_VALUE in path.read_bytes()]
+    check_condition(paths, "The WAL lacks the append")
+    flip_bit(cluster, paths[0], paths[0].read_bytes().index(WAL_VALUE))
     reduce_to_node(cluster, node)
     check_no_loss_after_kill(cluster, node, acknowledged)
 
@@ -122,7 +122,8 @@ def test_reduction_to_corrupt_voter_on_previous_release(cluster):
     # The catalog's leader must run this release, and the group's leader need not.
     cluster.run_command(f"node maintenance start {node.node_id} --wait")
     cluster.run_command(f"node maintenance stop {node.node_id} --wait")
-    check_condition(cluster.get_status()["catalog"]["leader"] != node.node_id, "It leads the catalog")
+    catalog_leader_id = cluster.get_status()["catalog"]["leader"]
+    check_condition(catalog_leader_id != node.node_id, "Release 0.4 leads the catalog")
     operation_id = cluster.submit_operation(type="set_replication_factor", replication_factor=1)
     operation = cluster.wait_for_operation(operation_id, 10)
     check_promise(

@@ -33,6 +33,9 @@ The rule alone would have blocked two repairs:
 only if a quorum of the replica's voters answers, and none has it off (`RebootSettingCheck`), or when the catalog sends it. Beside a dead voter that takes up to 0.6 s. An only voter has
 nobody to ask: its snapshot has the same bytes as its disk after a reboot with the setting still on. So such snapshots must be deleted when the setting is turned off.
 
+**Two regressions.** A model-made test of the fix found that `init` at factor 1 waited if the empty node had rebooted before. A process that has voted for that init now counts as current
+(`reboots.init_of_only_voter_after_reboot`). And the setting failed beside voters of release 0.4, which cannot tell their value. They now count as having it on (`.automatic_confirmation_beside_previous_release`).
+
 **Cost.** One `node confirm-disk`, which `status --problems` names with its reason, after a reboot
 
 - of an only voter: at factor 1, or after a recovery until the group has grown. `flotilla local` confirms reboots itself, because its nodes share one disk.
@@ -40,7 +43,7 @@ nobody to ask: its snapshot has the same bytes as its disk after a reboot with t
 - beside a dead voter of five. The group serves meanwhile if three others do.
 
 A dead voter and a reboot of another one of three still stop the group: that state equals one in which the dead voter has the only copy. The append path is unchanged, and a start
-sends the same messages. A reboot of the only voter, its confirmation and an append take 12 s as a whole case, most of it for the starts of JVMs.
+sends the same messages. Neither was timed.
 
 **What remains.** Restored and stale disks that make up a whole earlier configuration look like its power failure. The failure model now says "a minority of each membership since the snapshot".
 

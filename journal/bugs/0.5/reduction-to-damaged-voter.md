@@ -9,11 +9,14 @@ and ended in 0.1 s. None of the 100 acknowledged records was readable afterwards
 (`RemainingCopyCheck`). The scan is bound to the configuration index, and starts anew after a minute without a request, so an earlier one proves nothing. The operation shows the remaining bytes as its `blocked_reason`.
 
 **Options.** The learners' check counts all that the running process has written as verified, so it would have missed this bit. A node of release 0.4 would have answered with that weaker
-check, so the scan has its own endpoint, and a reduction waits for such a node's upgrade. Three remaining voters need no scan, because a minority of the former ones cannot have all their copies.
+check, so the scan has its own endpoint. Three remaining voters need no scan, because a minority of the former ones cannot have all their copies.
 
 **Cost.** Each remaining voter reads its data once per removal, at half of its disk's time, so twice from 3 to 1.
 `resize --replication-factor 1 --wait` took 2.1 s with 1 MB, 9.7 s with 300 MB, and 33 s with 400 further partitions under 3,000 appends/s, in one run each, with all processes on 4 shared CPUs.
 
-**Limit.** The WAL and the manifest are not scanned. The next checkpoint replaces both.
+**What the first fix missed.** A model-made test of it found two more losses. A corrupt manifest of the remaining voter stayed until its next checkpoint, up to 2 minutes later, so the scan now includes a checkpoint.
+And a leader that runs release 0.4 removed the voter without any scan, so the controller now waits for `upgrade finish`.
 
-**Test.** `replication_factors.reduction_to_corrupt_voter`.
+**Limit.** The WAL is not scanned. The checkpoint makes the group's own records in it needless, but a damaged record that another group still needs voids all replicas of the node at its next start.
+
+**Tests.** `replication_factors.reduction_to_corrupt_*`.

@@ -11,4 +11,4 @@
 
 **Cost.** One election. The comparison was made before too.
 
-**Tests.** `ElectionTest.secondLeaderOfTermEndsThatTerm` and `earlier_memberships.wrong_confirmation_of_former_only_voter`.
+**Tests.** `ElectionTest.secondLeaderOfTermEndsThatTerm` and `earlier_memberships.wrong_confirmation_of_former_only_voter`. The case needs equal terms, which it does not force: its one run on release 0.4 passed.
