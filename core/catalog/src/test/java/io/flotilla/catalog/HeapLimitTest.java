@@ -100,6 +100,19 @@ class HeapLimitTest {
   }
 
   @Test
+  void automaticReplacementWaitsForNodeWithEnoughHeap() throws IOException {
+    List.of(1, 2, 3).forEach(nodeId -> cluster.getNode(nodeId).maxHeapBytes = 1 << 20);
+    cluster.getNode(4).kill();
+
+    cluster.runFor(Duration.ofMinutes(16));
+    assertThat(cluster.listVoterNodeIds(2)).containsExactly(4, 5, 6);
+
+    cluster.getNode(3).maxHeapBytes = 2 << 20;
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.listVoterNodeIds(2)).containsExactly(3, 5, 6);
+  }
+
+  @Test
   void refusesFoundingBeyondHeap() {
     assertRefused(new AdminRequest.Init(10_000, 3, 3), "replicas_per_node=10000", "limit=2047");
   }

@@ -9,7 +9,8 @@ public enum ExclusionReason {
   OUTDATED_RELEASE("runs an outdated release"),
   FULL_DISK("has a full disk"),
   STALLED("has a hung disk or does not answer a group's leader"),
-  INSUFFICIENT_SPACE("has too little disk space");
+  INSUFFICIENT_SPACE("has too little disk space"),
+  INSUFFICIENT_HEAP("has too small a heap for another replica");
 
   private final String description;
 

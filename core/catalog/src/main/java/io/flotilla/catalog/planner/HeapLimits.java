@@ -95,18 +95,36 @@ public final class HeapLimits {
       }
     }
     List<FreeHeap> heaps = new ArrayList<>();
-    for (Map.Entry<Integer, Long> entry : estimateBytes(state, Plan.EMPTY).entrySet()) {
+    for (Map.Entry<Integer, Long> entry : computeFreeBytes(state, measurements).entrySet()) {
       int nodeId = entry.getKey();
-      long heapBytes = measurements.getMaxHeapBytes(nodeId);
       long partitionBytes =
           CLUSTER_PARTITION_BYTES
               + Math.round(HOSTED_PARTITION_BYTES * hostedFractions.getOrDefault(nodeId, 0.0));
-      if (heapBytes > 0) {
-        long freeBytes = Math.max(0, heapBytes - entry.getValue());
-        heaps.add(new FreeHeap(nodeId, heapBytes, freeBytes, partitionBytes));
-      }
+      heaps.add(
+          new FreeHeap(
+              nodeId, measurements.getMaxHeapBytes(nodeId), entry.getValue(), partitionBytes));
     }
     return new PartitionLimit(heaps, state.getTopics().getTextBytes());
+  }
+
+  /** Returns the heap that is left on each node that has reported its size. */
+  static SortedMap<Integer, Long> computeFreeBytes(CatalogState state, Measurements measurements) {
+    SortedMap<Integer, Long> bytesByNode = estimateBytes(state, Plan.EMPTY);
+    bytesByNode.keySet().removeIf(nodeId -> measurements.getMaxHeapBytes(nodeId) <= 0);
+    bytesByNode.replaceAll(
+        (nodeId, usedBytes) -> Math.max(0, measurements.getMaxHeapBytes(nodeId) - usedBytes));
+    return bytesByNode;
+  }
+
+  /** Returns 0 for the catalog, whose partitions and names count on every node. */
+  static long estimateReplicaBytes(CatalogState state, CatalogGroup group) {
+    return group.groupId() == Topology.CATALOG_GROUP_ID
+        ? 0
+        : estimateReplicaBytes(state.getPartitions().countOwnedBy(group.groupId()));
+  }
+
+  private static long estimateReplicaBytes(int partitionCount) {
+    return REPLICA_BYTES + HOSTED_PARTITION_BYTES * partitionCount;
   }
 
   /** Returns the heap for the names of partitions in all unfinished moves. */
@@ -183,8 +201,7 @@ public final class HeapLimits {
     }
     nodeIdsByGroup.forEach(
         (groupId, nodeIds) -> {
-          long bytes =
-              REPLICA_BYTES + HOSTED_PARTITION_BYTES * partitionCounts.getOrDefault(groupId, 0);
+          long bytes = estimateReplicaBytes(partitionCounts.getOrDefault(groupId, 0));
           nodeIds.forEach(nodeId -> bytesByNode.merge(nodeId, bytes, Long::sum));
         });
     return bytesByNode;

@@ -37,7 +37,12 @@ public final class ReplicaPlacer {
   private static final Member ABSENT_MEMBER = new Member(Long.MAX_VALUE, -1, 0);
 
   /** What one new replica needs. {@code peers} are the nodes of its group's other future voters. */
-  private record Constraints(List<NodeInfo> peers, List<String> occupiedHosts, long replicaBytes) {}
+  private record Constraints(
+      List<NodeInfo> peers, List<String> occupiedHosts, long replicaBytes, long heapBytes) {
+    Constraints(List<NodeInfo> peers, List<String> occupiedHosts, long replicaBytes) {
+      this(peers, occupiedHosts, replicaBytes, /* heapBytes= */ 0);
+    }
+  }
 
   /** The founding nodes have just answered init, and store nothing. */
   private static final class BootstrapMeasurements implements Measurements {
@@ -71,6 +76,9 @@ public final class ReplicaPlacer {
   /** The reasons that hold for every group. */
   private final Map<Integer, ExclusionReason> exclusionsByNode = new HashMap<>();
 
+  /** By node ID. Empty for a plan, whose final state {@link HeapLimits} checks instead. */
+  private final Map<Integer, Long> freeHeapBytes = new HashMap<>();
+
   /** Data replicas only. */
   private final Int2IntOpenHashMap replicaCounts = new Int2IntOpenHashMap();
 
@@ -99,8 +107,11 @@ public final class ReplicaPlacer {
   /** Replicas of draining groups and of {@code droppedGroupIds} are not counted. */
   public static ReplicaPlacer create(
       CatalogState state, Measurements measurements, List<Integer> droppedGroupIds) {
-    return create(
-        state, measurements, new DiskBudget(state, measurements), List.of(), droppedGroupIds);
+    ReplicaPlacer placer =
+        create(
+            state, measurements, new DiskBudget(state, measurements), List.of(), droppedGroupIds);
+    placer.freeHeapBytes.putAll(HeapLimits.computeFreeBytes(state, measurements));
+    return placer;
   }
 
   static ReplicaPlacer create(
@@ -162,6 +173,9 @@ public final class ReplicaPlacer {
       catalogNodeIds.add(targetNodeId);
     } else {
       replicaCounts.addTo(targetNodeId, 1);
+      freeHeapBytes.computeIfPresent(
+          targetNodeId,
+          (_, freeBytes) -> freeBytes - HeapLimits.estimateReplicaBytes(state, group));
       budget.reserveBytes(targetNodeId, budget.getReplicaBytes(group.groupId()));
     }
   }
@@ -263,7 +277,8 @@ public final class ReplicaPlacer {
   public @Nullable NodeInfo findSuccessor(
       CatalogGroup group, Member outgoing, Predicate<NodeInfo> filter) {
     return findBestNode(
-        createConstraints(group, outgoing), filter.and(node -> node.nodeId() != outgoing.nodeId()));
+        createSuccessorConstraints(group, outgoing),
+        filter.and(node -> node.nodeId() != outgoing.nodeId()));
   }
 
   /** Returns whether a node other than the incoming one could carry out {@code replacement}. */
@@ -334,9 +349,16 @@ public final class ReplicaPlacer {
       return ExclusionReason.SHARED_HOST;
     }
     ExclusionReason reason = exclusionsByNode.get(nodeId);
-    return reason != null || budget.hasRoom(nodeId, constraints.replicaBytes)
-        ? reason
-        : ExclusionReason.INSUFFICIENT_SPACE;
+    if (reason != null) {
+      return reason;
+    }
+    if (!budget.hasRoom(nodeId, constraints.replicaBytes)) {
+      return ExclusionReason.INSUFFICIENT_SPACE;
+    }
+    return constraints.heapBytes > 0
+            && constraints.heapBytes > freeHeapBytes.getOrDefault(nodeId, Long.MAX_VALUE)
+        ? ExclusionReason.INSUFFICIENT_HEAP
+        : null;
   }
 
   private static @Nullable ExclusionReason findNodeExclusion(
@@ -359,7 +381,7 @@ public final class ReplicaPlacer {
   /** Returns why the nodes on free hosts cannot succeed {@code outgoing}, as a message's suffix. */
   public String describeExclusions(CatalogGroup group, Member outgoing) {
     return describeExclusions(
-        createConstraints(group, outgoing), node -> node.nodeId() != outgoing.nodeId());
+        createSuccessorConstraints(group, outgoing), node -> node.nodeId() != outgoing.nodeId());
   }
 
   private String describeExclusions(Constraints constraints, Predicate<NodeInfo> filter) {
@@ -458,6 +480,15 @@ public final class ReplicaPlacer {
             .toList();
     peers.forEach(peer -> hosts.add(peer.host()));
     return new Constraints(peers, hosts, budget.getReplicaBytes(group.groupId()));
+  }
+
+  private Constraints createSuccessorConstraints(CatalogGroup group, Member outgoing) {
+    Constraints base = createConstraints(group, outgoing);
+    return new Constraints(
+        base.peers,
+        base.occupiedHosts,
+        base.replicaBytes,
+        HeapLimits.estimateReplicaBytes(state, group));
   }
 
   private @Nullable NodeInfo findBestNode(Constraints constraints, Predicate<NodeInfo> filter) {

@@ -2,16 +2,22 @@ package io.flotilla.catalog.state;
 
 import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.Retention;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The limits on topic names, partition counts and retention. */
 public final class TopicRules {
   public static final int MAX_CLUSTER_PARTITIONS = 500_000;
 
-  /** Kafka's rule, which stock clients also enforce. */
-  private static final Pattern NAME = Pattern.compile("(?!\\.{1,2}$)[a-zA-Z0-9._-]{1,249}");
+  private static final int MAX_NAME_LENGTH = 249;
+
+  /** A regular expression took over 100 ms of the node thread for a request of 5,000 long names. */
+  private static final BitSet NAME_CHARACTERS =
+      "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789._-"
+          .chars()
+          .collect(BitSet::new, BitSet::set, BitSet::or);
 
   private static final int MAX_QUOTED_CHARACTERS = 260;
 
@@ -28,12 +34,19 @@ public final class TopicRules {
             || !definition.settings().isEmpty())) {
       return OffsetsTopic.READ_ONLY_MESSAGE;
     }
-    if (NAME.matcher(name).matches()) {
+    if (isValidName(name)) {
       return null;
     }
     return ("Invalid topic name '%s': use 1 to 249 ASCII letters, digits, '.', '_' and '-',"
             + " other than '.' and '..'")
         .formatted(name.substring(0, Math.min(name.length(), MAX_QUOTED_CHARACTERS)));
+  }
+
+  /** Kafka's rule, which stock clients also enforce. */
+  private static boolean isValidName(String name) {
+    return name.length() <= MAX_NAME_LENGTH
+        && !List.of("", ".", "..").contains(name)
+        && name.chars().allMatch(NAME_CHARACTERS::get);
   }
 
   /** Returns why a cluster with {@code existingCount} partitions cannot add these, or null. */

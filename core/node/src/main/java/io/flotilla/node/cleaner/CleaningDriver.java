@@ -295,11 +295,10 @@ final class CleaningDriver {
   }
 
   private boolean hasUnchangedSettings() {
-    return clusterInfo.listTopics().stream()
-        .anyMatch(
-            listed ->
-                listed.topicId().equals(topic.topicId())
-                    && listed.settings().equals(topic.settings()));
+    Topic listed = clusterInfo.findTopicOfPartition(partition.getPartitionId());
+    return listed != null
+        && listed.topicId().equals(topic.topicId())
+        && listed.settings().equals(topic.settings());
   }
 
   private void finishPass() {
