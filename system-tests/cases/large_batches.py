@@ -87,37 +87,44 @@ def prepare_partitions(cluster):
     return wire.append_values(cluster, 1, [os.urandom(1000) for _ in range(BATCH_RECORD_COUNT)])
 
 
-def check_simultaneous_fetches(cluster, heap_mb, consumer_count):
+def check_simultaneous_fetches(cluster, heap_mb, consumer_count, min_served_count):
     """Each connection sends one Fetch from offset 0. A control run names partition 1 first."""
     cluster.heap_mb, cluster.java_options = heap_mb, "-XX:ActiveProcessorCount=4"
     acknowledged = prepare_partitions(cluster)
     leader, term = cluster.get_leader(), cluster.get_group()["term"]
     body = wire.encode_fetch("auth", [1, 0] if cluster.is_control else [0, 1], 0, 500)
-    response_sizes = []
-    with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
-        connections = [
-            stack.enter_context(wire.KafkaConnection(leader, 60)) for _ in range(consumer_count)
-        ]
+    response_sizes, connections = [], []
+    with contextlib.ExitStack() as stack:
+        for _ in range(consumer_count):
+            with contextlib.suppress(OSError):
+                connections.append(stack.enter_context(wire.KafkaConnection(leader, 60)))
         for connection in connections:
-            connection.send_request(wire.FETCH, 4, body)
+            with contextlib.suppress(OSError):
+                connection.send_request(wire.FETCH, 4, body)
         for connection in connections:
-            with contextlib.suppress(ConnectionError):
+            with contextlib.suppress(OSError):
                 response_sizes.append(len(connection.read_response()))
     time.sleep(2)
     log_event(f"earlier_term={term} term={cluster.get_group()['term']}")
     check_no_exit(cluster)
-    check_equal(sum(size > 9000 for size in response_sizes), consumer_count)
+    served_count = sum(size > 9000 for size in response_sizes)
+    check_promise(served_count >= min_served_count, f"{min_served_count=}", f"{served_count=}")
     check_equal(wire.count_lost_values(acknowledged, wire.read_values(cluster, 1)), 0)
 
 
 def test_fetches_with_small_heap(cluster):
     """The limit of one address is 1,310 connections."""
-    check_simultaneous_fetches(cluster, 256, 1000)
+    check_simultaneous_fetches(cluster, 256, 1000, 1000)
+
+
+def test_fetches_beyond_connection_limit(cluster):
+    """Ten times that load. The connections beyond the limit are closed."""
+    check_simultaneous_fetches(cluster, 256, 10_000, 1000)
 
 
 def test_fetches_with_documented_heap(cluster):
     """The limit of one address is 10,485 connections."""
-    check_simultaneous_fetches(cluster, 2048, 10_000)
+    check_simultaneous_fetches(cluster, 2048, 10_000, 10_000)
 
 
 def start_consumers(cluster, consumer_count):

@@ -14,13 +14,17 @@ OBSERVATION_SECONDS = 40
 RETENTION_MS = 120 * 86_400_000
 
 
-def create_topics(cluster, names, **fields):
+def create_topics(cluster, names, attempt_count=1, **fields):
     """Gives each topic one partition. Returns the first response that is no success, or None."""
     for index in range(0, len(names), NAMES_PER_REQUEST):
         body = {"names": names[index : index + NAMES_PER_REQUEST], "partition_count": 1} | fields
-        http_status, document = cluster.nodes[1].call_admin("/v1/topics", body, 90)
+        body["request_id"] = f"creation-{index}"
+        for _ in range(attempt_count):
+            http_status, document = cluster.nodes[1].call_admin("/v1/topics", body, 90)
+            if http_status != 503:
+                break
         if http_status != 200:
-            log_event(f"created_count={index} http_status={http_status} {str(document)[:200]}")
+            log_event(f"created_count={index} http_status={http_status} {str(document)[-300:]}")
             return document
     return None
 
@@ -77,7 +81,7 @@ def test_list_of_long_names(cluster):
     cluster.initialize(3, 1)
     length = 20 if cluster.is_control else MAX_NAME_CHARACTERS
     names = [f"merchant-{index}-".ljust(length, "x") for index in range(270_000)]
-    check_equal(create_topics(cluster, names), None)
+    check_equal(create_topics(cluster, names, attempt_count=3), None)
     cluster.wait_until_healthy()
     leader_id = cluster.get_status()["catalog"]["leader"]
     other_ids = [node_id for node_id in cluster.nodes if node_id != leader_id]
@@ -94,7 +98,7 @@ def test_new_node_beside_long_names(cluster):
     cluster.initialize(3, 1)
     length = 20 if cluster.is_control else MAX_NAME_CHARACTERS
     names = [secrets.token_urlsafe(length)[:length] for _ in range(320_000)]
-    check_equal(create_topics(cluster, names), None)
+    check_equal(create_topics(cluster, names, attempt_count=3), None)
     cluster.wait_until_healthy()
     cluster.start_nodes([4])
 
@@ -113,7 +117,7 @@ def test_long_names_beyond_small_heap(cluster):
     cluster.heap_mb = 256
     cluster.initialize(3, 1)
     names = [secrets.token_urlsafe(200)[:MAX_NAME_CHARACTERS] for _ in range(130_000)]
-    refusal = create_topics(cluster, names)
+    refusal = create_topics(cluster, names, attempt_count=3)
     check_no_exit(cluster)
     check_promise("topic names or settings" in str(refusal), "a refusal for the names", refusal)
     cluster.start_nodes([4])
