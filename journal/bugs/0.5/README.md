@@ -76,3 +76,4 @@
 - [The status page misreports (open)](status-page.md)
 - [Kafka Streams stays blocked after a delivery timeout (open)](streams-after-delivery-timeout.md)
 - [Sarama could not read a partition with a zstd batch](zstd-for-old-fetch-versions.md)
+- [An automatic replacement ignored the heap of its target](replacement-beyond-heap.md)

@@ -13,6 +13,7 @@
 | The highest leader epoch, for each creation of partitions | A field of `RouteTable` |
 | `ProblemCollector`, for each problem of a group or node | One pass, in `PartitionsByGroup` |
 | The partition ID limit, for each assignment of a consumer group | Once per view |
+| `CleaningDriver`, before each replacement of a segment | The index |
 | `TopicTable.listTopics`, a copy for each caller | Once per change |
 
 With the retention limit, all 60,000 topics are now created, and the following 40 s have 20 changes of a leader and a longest stall of 0.1 s, as with one topic.
@@ -20,5 +21,8 @@ With the retention limit, all 60,000 topics are now created, and the following 4
 Slicing the scans was not built: it would keep the work, and only spread it.
 
 **Cost.** One map entry per partition on each node that leads a group. A leader without retention limits now visits its partitions at each check, in slices.
+
+**Still open.** A request of 5,000 topics is applied in one task, and each change of the topics rebuilds their index on the node thread. On 4 CPUs for three nodes, such requests caused elections from about 40,000 long names on.
+In a profile, the regular expression for names took a fifth of the node thread, and is now a table. `ProducerLimiter`, which counts the producers of all local partitions every 100 ms, took a quarter.
 
 **Tests.** The cases `many_topics.many_topics_in_many_groups` and `.many_topics_with_retention`.

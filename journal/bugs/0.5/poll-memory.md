@@ -30,6 +30,18 @@ were not counted. Those that were counted and did not fit were dropped, so their
 
 **A wrong guess.** The first version closed stalled readers only while another poll waited. `BackpressureTest` showed that they then keep the budget until the next reader arrives, which waits for their closure.
 
+**Speed.** One client repeats a Fetch of one batch. Two nodes of release 0.4 and two of this one form one cluster at replication factor 1, and get 40 alternating rounds after as many for warm-up. The figures are
+microseconds, as release 0.4 / now, on 4 shared CPUs of a busy machine.
+
+| Batch | Direct: CPU | p50 | p99 | Forwarded: CPU | p50 | p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200 B | 119 / 122 | 102 / 105 | 888 / 882 | 318 / 329 | 299 / 298 | 1,255 / 1,269 |
+| 30 kB | 141 / 155 | 134 / 148 | 1,468 / 1,519 | 620 / 714 | 676 / 736 | 4,140 / 4,213 |
+| 900 kB | 1,052 / 1,065 | 1,448 / 1,433 | 4,852 / 4,526 | 3,340 / 3,362 | 3,791 / 3,769 | 12,287 / 11,636 |
+
+So a response just above the threshold costs 10 to 15% more CPU, and the others 1 to 3%. Three alternating runs of `bench` on separate clusters, with 8 tail readers, were too noisy to resolve that: the nodes' CPU seconds in 5 s were
+7.2, 7.2, 7.2 / 7.7, 7.5, 7.5 for 1,000 small records per second, and 4.7, 5.1, 4.6 / 5.7, 4.7, 5.4 for 200 of 100 kB. Beside 20 stalled readers, the tail readers' p99 was 10, 50, 10 / 13, 54, 40 ms.
+
 **Cost.** While the budget is exhausted, a forwarded record can cross the network twice, and a forwarded poll that waits for 5 s at its leader gets a retriable error. A reader with over 16 KiB of small batches waits then, where it got 16 KiB before.
 A forwarded poll that finds over 16 KiB but less than `fetch.min.bytes` takes one more round trip.
 
