@@ -23,6 +23,7 @@ attempt. An answer of the leader to a query is withheld if the node's view is no
 
 **Cost.** `FencedRequest.authorization` is new in format version 5, with about 150 bytes and the names of the request's topics. With TLS, a change before `upgrade finish` takes one more round trip,
 and `confirm-disk`, `scrub`, `upgrade finish` and the catalog's recovery wait up to 2 s for a catalog without a quorum. Appends, reads and offset commits still follow the node's own copy.
+Three alternating runs of three nodes with TLS on three CPUs of a busy machine: the median of 200 creations of users was 39, 29 and 38 ms with 0.4, and 32, 38 and 33 ms now.
 
 **Tests.** `removed_access.open_requests` and `.node_with_old_policy` (restarted, resumed, and in a pending upgrade) try eight removals on the two ports, beside two users that keep their access.
 `.revoked_certificate_at_new_node`, `.revoked_certificate_after_disk_replacement`. `AccessTest` demotes a user between the fence and the request.

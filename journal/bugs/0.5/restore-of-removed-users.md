@@ -16,6 +16,6 @@ intersects each user with that of the latest backup, adds that backup's revocati
 - Taking the latest backup's users whole would restore what was granted later, which an operator who selects an earlier number can want to drop.
 
 **Cost.** `RestoreUser` is new in format version 5. Before `upgrade finish`, and above 10,000 grants, a user takes several requests; after an interruption between them, the next run names the user and adds nothing. A user deleted by mistake must be created by hand.
-A user takes one request instead of one plus one per 100 grants.
+A user takes one request instead of one plus one per 100 grants. Three alternating runs of three nodes with TLS on three CPUs of a busy machine: 200 users with five grants each took 25.2, 24.1 and 23.0 s with 0.4, and 13.6, 15.3 and 16.2 s now.
 
 **Tests.** `restored_users.restore_of_deleted_topic`, `.repetition_of_finished_restore`, `.restore_of_earlier_backup`.

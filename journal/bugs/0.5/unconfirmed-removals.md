@@ -20,6 +20,7 @@ A DeleteAcls without matches waits for the nodes too, because it can be the repe
 | Another HTTP status | The `flotilla` command of 0.4 treats all but 200 as a failure, and would repeat or misreport a committed change. The response has `unconfirmed_nodes` |
 
 **Cost.** Removals fail beside a node that is down, until it is started or retired, although they take effect on all others. Each takes one more round trip, 0.5 s more beside a silent retired node, and 6 s instead of 2 s beside another silent one.
+Three alternating runs of three nodes with TLS on three CPUs of a busy machine: the median of 100 deletions was 34, 30 and 32 ms with 0.4, and 26, 30 and 32 ms now.
 
 **What remains.** A node that was retired while it was down returns with a copy that lacks both the retirement and the removal, and forwards the user's appends for about 0.1 s (`returning_retired_nodes.deleted_user`).
 A leader that refused the forwarded requests of retired nodes would fail the clients that still use them, and closing connections whenever a view is not recent can make kafkajs lose records. Neither was built.
