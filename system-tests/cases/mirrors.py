@@ -19,6 +19,7 @@ from harness.support import check_condition, log_event, poll_until, start_thread
 PARTITIONS = range(4)
 CODECS = ("none", "gzip", "snappy", "lz4", "zstd")
 STANDBY_NODE_IDS = [11, 12, 13]
+PROMOTION_GAP = 5 * 10**11
 
 
 def create_standby(cluster, node_count=3):
@@ -157,11 +158,13 @@ def move_group(source, target, target_node_ids, disturb_source):
     group.stop_consumer()
     time.sleep(2)
     group.start_consumer(target)
+    promotion = f"mirror promote --source {source.get_bootstrap()}"
+    check_refusal(target, promotion, "still takes appends")
     producer.stop_load()
     check_equal(producer.find_violations(), [])
     mirror_once(source, target)
     check_copy(source, target, "auth", PARTITIONS)
-    target.run_command("mirror promote")
+    target.run_command(promotion)
     check_equal([mirror.wait(60) for mirror in mirrors], [0, 0])
 
     RecordingProducer(target, "auth", PARTITIONS).append_records(400)
@@ -420,7 +423,7 @@ def test_promotion_without_source(cluster):
     cluster.kill_nodes([1])
     standby.run_command("mirror promote --topic auth")
     check_equal(get_committed_offset(standby, "settlement"), 10)
-    check_equal(wire.append_values(standby, 0, [b"later"]), {10: b"later"})
+    check_equal(wire.append_values(standby, 0, [b"later"]), {10 + PROMOTION_GAP: b"later"})
     cluster.start_nodes([1])
     cluster.wait_until_healthy()
     check_refusal(standby, f"{command_line} {flags} --topic auth", "were promoted")

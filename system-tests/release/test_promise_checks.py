@@ -51,9 +51,10 @@ def create_events():
         events[f"commit-{index}"] = OffsetCommit("group", TOPIC, 0, *times, index + 1, ACKNOWLEDGED)
     for offset, key, digest in KEYED_RECORDS:
         events[f"keyed-{offset}"] = KeyedAppend(0, key, digest, offset, offset)
-    for source, offset in zip(COPIES, (2, 2 + MIN_RESTORE_GAP)):
+    offset = 2 + MIN_RESTORE_GAP
+    for source in COPIES:
         events |= {
-            f"{source}-log": CopyLog(source, 0, 2, 2, [0, 1], [10, 11]),
+            f"{source}-log": CopyLog(source, 0, 2, offset, [0, 1], [10, 11]),
             f"{source}-scan": KeyedScan(source, 0, 2, 1, KEYED_RECORDS[:3]),
             f"{source}-commit": CopyCommit(source, "group", 0, 2, 9, 2),
             f"{source}-append": CopyAppend(source, 0, offset, offset + 1),

@@ -160,6 +160,9 @@ public final class AdminClient implements TopicService {
               AdminResponse.FailureKind.REFUSED,
               "%s needs a later format version than %d; run 'flotilla upgrade finish'"
                   .formatted(change.key().getKey(), messenger.getFormatVersion())));
+    } else if (request instanceof AdminRequest.PromoteDrainedTopics(List<String> names)
+        && messenger.getFormatVersion() < TopicImport.PROMOTION_GAP_FORMAT_VERSION) {
+      execute(new AdminRequest.PromoteTopics(names), callback);
     } else if (request instanceof AdminRequest.ScrubNode scrub) {
       createCaller().runIfSenderWaits(() -> scrubNode(scrub, callback), callback);
     } else if (request instanceof AdminRequest.FinishUpgrade(List<Integer> lostNodeIds)) {

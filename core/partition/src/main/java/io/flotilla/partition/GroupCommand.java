@@ -72,10 +72,15 @@ public sealed interface GroupCommand {
   @Since(4)
   record ImportBatches(int segmentBytes, List<BatchImport> imports) implements GroupCommand {}
 
-  /** In the owner: makes importing partitions writable. They never take an import again. */
+  /**
+   * In the owner: makes importing partitions writable. They never take an import again.
+   *
+   * @param leavesGap whether they skip the offsets that their source can have assigned
+   */
   @Tag(4401)
   @Since(4)
-  record EndImports(List<Integer> partitionIds) implements GroupCommand {}
+  record EndImports(List<Integer> partitionIds, @Since(5) boolean leavesGap)
+      implements GroupCommand {}
 
   /** Reserves a block of producer IDs. The time only makes later IDs tend to be higher. */
   @Tag(0x76cab629)

@@ -5,6 +5,7 @@ import io.flotilla.common.codec.Codec;
 import io.flotilla.common.log.BatchImport;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.RecordBatches;
+import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.schema.Since;
 import io.flotilla.storage.segment.SegmentStore;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -207,7 +208,7 @@ public final class GroupState {
           end.partitionIds().stream()
               .map(this::findPartition)
               .filter(Objects::nonNull)
-              .forEach(partition -> partition.endImports(store));
+              .forEach(partition -> endImports(partition, end.leavesGap()));
       case GroupCommand.AllocateProducerIds allocate ->
           nextProducerNumber =
               PRODUCER_ID_BLOCK_SIZE
@@ -357,6 +358,18 @@ public final class GroupState {
     return partition.getRemoteHistory().isEmpty()
         && !recovery.isSuspended()
         && !recovery.isReadOnly(partition.getPartitionId());
+  }
+
+  /** A recovery leaves its own gap. */
+  private void endImports(OwnedPartition partition, boolean leavesGap) {
+    boolean skipsOffsets =
+        leavesGap && partition.isImporting() && !recovery.isReadOnly(partition.getPartitionId());
+    partition.endImports(store);
+    if (skipsOffsets) {
+      partition.skipToOffset(
+          ResumeOffsets.getRestoreOffset(partition.getEndOffset(), /* backupAgeMillis= */ 0),
+          store);
+    }
   }
 
   private void importBatches(

@@ -18,6 +18,7 @@ final class CatchUp {
   private final OffsetMirror offsets;
   private final ProblemLog problems;
   private final Set<MirroredPartition> pendingPartitions = ConcurrentHashMap.newKeySet();
+  private final Map<MirroredPartition, Long> endOffsets = new HashMap<>();
   private final Map<String, String> failuresByName = new TreeMap<>();
 
   CatchUp(SourceCluster source, TopicMirror topics, OffsetMirror offsets, ProblemLog problems) {
@@ -40,7 +41,6 @@ final class CatchUp {
   Map<String, String> waitUntilCaughtUp(TopicMirror.Round round) throws InterruptedException {
     failuresByName.putAll(round.failuresByName());
     pendingPartitions.addAll(round.partitions());
-    Map<MirroredPartition, Long> endOffsets = new HashMap<>();
     try (SourceConnection connection = source.openConnection()) {
       var logs = new SourceLogs(connection, problems);
       while (!pendingPartitions.isEmpty()) {
@@ -64,6 +64,26 @@ final class CatchUp {
       }
     }
     return failuresByName;
+  }
+
+  /** After the wait: throws unless the source still ends where it did at the start. */
+  void checkSourceIsDrained() throws InterruptedException {
+    try (SourceConnection connection = source.openConnection()) {
+      Map<MirroredPartition, Long> currentOffsets =
+          new SourceLogs(connection, problems).readEndOffsets(endOffsets.keySet());
+      endOffsets.forEach(
+          (partition, offset) -> {
+            if (!offset.equals(currentOffsets.get(partition))) {
+              throw new MirrorException(
+                  "partition %s of the source %s, so nothing was promoted. Stop its producers and run the command again, or promote without --source"
+                      .formatted(
+                          partition.getName(),
+                          currentOffsets.containsKey(partition)
+                              ? "still takes appends"
+                              : "does not report its end offset"));
+            }
+          });
+    }
   }
 
   /** A lookup of an end offset names its topic, which must still be the same one. */

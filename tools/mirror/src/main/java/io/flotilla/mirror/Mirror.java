@@ -117,6 +117,11 @@ public final class Mirror {
     }
   }
 
+  /** After a run with {@code once}: throws unless the source has nothing further. */
+  public void checkSourceIsDrained() throws InterruptedException {
+    catchUp.checkSourceIsDrained();
+  }
+
   private void followTopics() throws InterruptedException {
     try (SourceConnection connection = source.openConnection()) {
       waitForSource(connection);

@@ -224,12 +224,20 @@ public sealed interface AdminRequest {
   record ResumePartitions(List<String> partitions, boolean all) implements MaintenanceRequest {}
 
   /**
-   * Fences the mirror of these topics, or without names of all, and makes them writable. Answered
-   * with {@link AdminResponse.TopicList}.
+   * Fences the mirror of these topics, or without names of all, and makes them writable after a gap
+   * for the offsets that only the source has. Answered with {@link AdminResponse.TopicList}.
    */
   @Tag(6200)
   @Since(4)
   record PromoteTopics(List<String> names) implements MaintenanceRequest {}
+
+  /**
+   * Like {@link PromoteTopics}, but leaves no gap. The caller has just seen that the source has no
+   * further record.
+   */
+  @Tag(6201)
+  @Since(5)
+  record PromoteDrainedTopics(List<String> names) implements MaintenanceRequest {}
 
   /** Answered with {@link AdminResponse.SettingList}. */
   @Tag(0x9fe7a701)

@@ -9,6 +9,7 @@ import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
+import io.flotilla.common.log.TopicImport;
 import io.flotilla.common.messaging.Messenger;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -62,9 +63,19 @@ record ImportRequests(ControllerContext context) {
     }
   }
 
-  /** Promotes the topics with {@code names}, or without names all that a mirror has created. */
-  void promoteTopics(List<String> names, Messenger.Callback<AdminResponse> callback)
+  /**
+   * Promotes the topics with {@code names}, or without names all that a mirror has created. Unless
+   * their source is {@code drained}, it can have assigned the next offsets, which then become a
+   * gap.
+   */
+  void promoteTopics(
+      List<String> names, boolean drained, Messenger.Callback<AdminResponse> callback)
       throws RefusalException {
+    // The groups end their imports before the catalog records it.
+    if (!context.steps().tryAdmitCommand(new CatalogCommand.ChangeTopics(List.of()))) {
+      callback.handleResponse(null);
+      return;
+    }
     Set<String> missingNames = new TreeSet<>(names);
     Set<UUID> topicIds = new HashSet<>();
     for (Topic topic : context.state().listTopics()) {
@@ -81,11 +92,14 @@ record ImportRequests(ControllerContext context) {
               : "This cluster has no mirrored topic '%.255s'; nothing was promoted"
                   .formatted(missingNames.iterator().next()));
     }
-    finishPromotion(topicIds, callback);
+    int formatVersion = context.steps().getMessenger().getFormatVersion();
+    finishPromotion(
+        topicIds, !drained && formatVersion >= TopicImport.PROMOTION_GAP_FORMAT_VERSION, callback);
   }
 
   /** A mirror can add partitions to a topic until its last one is promoted. */
-  private void finishPromotion(Set<UUID> topicIds, Messenger.Callback<AdminResponse> callback) {
+  private void finishPromotion(
+      Set<UUID> topicIds, boolean leavesGap, Messenger.Callback<AdminResponse> callback) {
     List<Topic> topics =
         context.state().listTopics().stream()
             .filter(topic -> topicIds.contains(topic.topicId()))
@@ -100,7 +114,11 @@ record ImportRequests(ControllerContext context) {
                           new AdminResponse.TopicSummary(topic.name(), topic.partitionIds().length))
                   .toList()));
     } else {
-      endImports(pendingIds::contains, callback, () -> finishPromotion(topicIds, callback));
+      endImports(
+          pendingIds::contains,
+          leavesGap,
+          callback,
+          () -> finishPromotion(topicIds, leavesGap, callback));
     }
   }
 
@@ -109,7 +127,10 @@ record ImportRequests(ControllerContext context) {
    * runs {@code continuation}. {@code callback} gets only a failure.
    */
   void endImports(
-      IntPredicate isSelected, Messenger.Callback<AdminResponse> callback, Runnable continuation) {
+      IntPredicate isSelected,
+      boolean leavesGap,
+      Messenger.Callback<AdminResponse> callback,
+      Runnable continuation) {
     PartitionTable partitions = context.getPartitions();
     int[] pendingIds = collectPublishedIds().intStream().filter(isSelected).sorted().toArray();
     if (pendingIds.length == 0) {
@@ -122,7 +143,7 @@ record ImportRequests(ControllerContext context) {
     StepExecutor steps = context.steps();
     steps.sendToLeader(
         new GroupRequest.EndImports(
-            groupId, partitionIds, steps.getGeneration(groupId), steps.getFenceEpoch()),
+            groupId, partitionIds, steps.getGeneration(groupId), steps.getFenceEpoch(), leavesGap),
         response -> {
           if (!(response instanceof GroupResponse.Accepted)) {
             callback.handleResponse(
@@ -136,7 +157,7 @@ record ImportRequests(ControllerContext context) {
               createCommand(new IntOpenHashSet(partitionIds)),
               applied -> {
                 if (applied) {
-                  endImports(isSelected, callback, continuation);
+                  endImports(isSelected, leavesGap, callback, continuation);
                 } else {
                   callback.handleResponse(null);
                 }

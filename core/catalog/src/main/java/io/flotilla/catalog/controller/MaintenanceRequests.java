@@ -61,14 +61,10 @@ final class MaintenanceRequests {
           callback.handleResponse(null);
         }
       }
-      case AdminRequest.PromoteTopics(List<String> names) -> {
-        // The groups end their imports before the catalog records it.
-        if (context.steps().tryAdmitCommand(new CatalogCommand.ChangeTopics(List.of()))) {
-          new ImportRequests(context).promoteTopics(names, callback);
-        } else {
-          callback.handleResponse(null);
-        }
-      }
+      case AdminRequest.PromoteTopics(List<String> names) ->
+          new ImportRequests(context).promoteTopics(names, /* drained= */ false, callback);
+      case AdminRequest.PromoteDrainedTopics(List<String> names) ->
+          new ImportRequests(context).promoteTopics(names, /* drained= */ true, callback);
       case AdminRequest.ListSettings _ -> callback.handleResponse(listSettings());
       case AdminRequest.SetSetting change -> setSetting(change, callback);
     }

@@ -225,6 +225,7 @@ final class RecoveryRequests {
         id -> request.all() ? !unresumableIds.contains(id) : namedIds.contains(id);
     imports.endImports(
         isSelected,
+        /* leavesGap= */ false,
         callback,
         () ->
             resumeInGroups(

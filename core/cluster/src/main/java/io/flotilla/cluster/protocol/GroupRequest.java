@@ -129,7 +129,12 @@ public sealed interface GroupRequest {
   /** Makes importing partitions writable. Refused unless the group owns all of them. */
   @Tag(4400)
   @Since(4)
-  record EndImports(int groupId, List<Integer> partitionIds, long generation, int fenceEpoch)
+  record EndImports(
+      int groupId,
+      List<Integer> partitionIds,
+      long generation,
+      int fenceEpoch,
+      @Since(5) boolean leavesGap)
       implements FencedRequest {}
 
   /** Answered with {@link GroupResponse.Partitions}, after a ReadIndex check. */

@@ -16,6 +16,9 @@ public record TopicImport(
     UUID importId, boolean published, List<Integer> partitionIds, boolean mirrored) {
   public static final int MIN_FORMAT_VERSION = 4;
 
+  /** The format version from which a promotion can leave a gap. */
+  public static final int PROMOTION_GAP_FORMAT_VERSION = 5;
+
   public TopicImport(UUID importId, boolean published, List<Integer> partitionIds) {
     this(importId, published, partitionIds, /* mirrored= */ false);
   }

@@ -113,7 +113,7 @@ public final class DataRequestHandler {
       case GroupRequest.EndImports end ->
           commitCommand(
               group,
-              new GroupCommand.EndImports(end.partitionIds()),
+              new GroupCommand.EndImports(end.partitionIds(), end.leavesGap()),
               () ->
                   end.partitionIds().stream()
                           .allMatch(id -> group.getState().findPartition(id) != null)
@@ -166,11 +166,32 @@ public final class DataRequestHandler {
         partitionIds.stream()
             .filter(group.getState().getRecovery().getIncompletePartitionIds()::contains)
             .count();
+    // The catalog resumes no importing partition, but a survivor can have missed the imports' end.
+    List<Integer> importingIds =
+        partitionIds.stream()
+            .filter(
+                id -> {
+                  OwnedPartition partition = group.getState().findPartition(id);
+                  return partition != null && partition.isImporting();
+                })
+            .toList();
     if (incompleteCount > 0) {
       responder.accept(
           new GroupResponse.Refused(
               "It is reading partitions to restore their producer state: partitionCount="
                   + incompleteCount));
+    } else if (!importingIds.isEmpty()) {
+      commitCommand(
+          group,
+          new GroupCommand.EndImports(importingIds, /* leavesGap= */ false),
+          GroupResponse.Accepted::new,
+          response -> {
+            if (response instanceof GroupResponse.Accepted) {
+              resumePartitions(group, partitionIds, responder);
+            } else {
+              responder.accept(response);
+            }
+          });
     } else {
       commitCommand(
           group,

@@ -77,6 +77,7 @@ final class AdminRoutes {
               .withDefault("all", false),
           createCommand("/v1/topics/promote", AdminRequest.PromoteTopics.class)
               .withDefault("names", List.of()),
+          createCommand("/v1/topics/promote-drained", AdminRequest.PromoteDrainedTopics.class),
 
           // Operations
           createQuery("/v1/operations", AdminRequest.ListOperations.class)

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 /** The target's side of a mirror: read-only topics, their promotion, gaps and committed offsets. */
 final class MirrorScenarioTest extends ScenarioBase {
   private static final String NAME = "mirrored";
+  private static final long PROMOTION_GAP = 500_000_000_000L;
   private static final TopicChange.SetRetention CONFIGURATION =
       new TopicChange.SetRetention(-1L, -1L, Map.of("segment.ms", "86400000"), List.of());
 
@@ -68,7 +69,7 @@ final class MirrorScenarioTest extends ScenarioBase {
     for (int index = 0; index < 3; index++) {
       assertThat(importBatch(index, 100, 0, 100, 200).outcome())
           .isEqualTo(BatchImport.Outcome.CLOSED);
-      assertThat(appendBatch(index).baseOffset()).isEqualTo(100);
+      assertThat(appendBatch(index).baseOffset()).isEqualTo(100 + PROMOTION_GAP);
     }
     assertThat(mirrorTopic(4)).isInstanceOf(BackupResponse.Failure.class);
     assertThat(getTopic().partitionIds()).hasSize(3);
@@ -110,7 +111,7 @@ final class MirrorScenarioTest extends ScenarioBase {
     cluster.runFor(ofSeconds(5));
     assertThat(listBaseOffsets(999)).isEmpty();
     importBatch(0, 1000, 0, 1000, 1100);
-    promoteTopic();
+    promoteTopic(new AdminRequest.PromoteDrainedTopics(List.of(NAME)));
 
     assertThat(appendBatch(0).baseOffset()).isEqualTo(1100);
     assertThat(listBaseOffsets(899)).containsExactly(900L, 1000L, 1100L);
@@ -234,11 +235,11 @@ final class MirrorScenarioTest extends ScenarioBase {
   }
 
   private void promoteTopic() {
-    assertThat(
-            cluster
-                .executeAdminRequest(
-                    new AdminRequest.PromoteTopics(List.of()), AdminResponse.TopicList.class)
-                .topics())
+    promoteTopic(new AdminRequest.PromoteTopics(List.of()));
+  }
+
+  private void promoteTopic(AdminRequest request) {
+    assertThat(cluster.executeAdminRequest(request, AdminResponse.TopicList.class).topics())
         .extracting(AdminResponse.TopicSummary::name)
         .containsExactly(NAME);
     cluster.runFor(ofSeconds(1));

@@ -10,6 +10,7 @@ import io.flotilla.cli.console.Formats;
 import io.flotilla.cli.console.OutputOptions;
 import io.flotilla.cli.console.Progress;
 import io.flotilla.client.EnvelopeClient;
+import io.flotilla.common.log.Topic;
 import io.flotilla.mirror.Mirror;
 import io.flotilla.mirror.MirrorException;
 import io.flotilla.mirror.MirrorReport;
@@ -17,13 +18,11 @@ import io.flotilla.mirror.SourceCluster;
 import io.flotilla.server.transport.HostAndPort;
 import java.io.IOException;
 import java.io.StringReader;
-import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -79,24 +78,21 @@ public final class MirrorCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    String bootstrapServers = requireSourceAddresses();
-    Map<String, String> properties = readSourceProperties();
-    AdminConnection connection = admin.createConnection();
+    if (sourceAddresses == null) {
+      throw CommandException.createUsageError(
+          "--source is missing; name Kafka ports of the cluster to follow");
+    }
     MirrorReport report;
     try (var progress = new Progress();
         EnvelopeClient client = admin.createEnvelopeClient()) {
-      var source = new SourceCluster(bootstrapServers, properties, /* strict= */ once);
-      var target =
-          new ClusterClient(
-              ClusterClient.createTransport(client),
-              BackupEndpoints.listKafkaAddresses(connection));
+      SourceCluster source = createSource(sourceAddresses, sourceConfig, once);
       report =
           new Mirror(
                   source,
-                  target,
+                  createTarget(admin, client),
                   topicNames,
                   once,
-                  text -> System.err.println("warning: " + text + "."))
+                  MirrorCommand::printWarning)
               .runMirror(
                   once ? current -> progress.showStatus(formatLag(current)) : this::printReport);
     } catch (MirrorException e) {
@@ -118,7 +114,8 @@ public final class MirrorCommand implements Callable<Integer> {
 
   @Command(
       name = "promote",
-      description = "Fence the mirror, and make its topics writable. Needs no source.")
+      description =
+          "Fence the mirror, and make its topics writable. Without --source, their offsets continue after a gap.")
   void promoteTopics(
       @Option(
               names = "--topic",
@@ -126,24 +123,45 @@ public final class MirrorCommand implements Callable<Integer> {
               arity = "1..*",
               description = "Only these topics (default: all mirrored ones).")
           @Nullable List<String> promotedNames,
+      @Option(
+              names = "--source",
+              paramLabel = "HOST:PORT[,...]",
+              description =
+                  "Kafka ports of the source, whose producers are stopped. Copies the last records, and leaves no gap.")
+          @Nullable String drainedAddresses,
+      @Option(
+              names = "--source-config",
+              paramLabel = "FILE",
+              description = "Properties of a Kafka client for the source.")
+          @Nullable Path drainedConfig,
       @Mixin ConfirmationOptions promoteConfirmation,
       @Mixin AdminOptions promoteAdmin,
       @Mixin OutputOptions promoteOutput)
       throws IOException, InterruptedException {
     // Picocli would give these to the parent command, and all topics would be promoted.
-    if (sourceAddresses != null || !topicNames.isEmpty() || once) {
+    if (sourceAddresses != null || sourceConfig != null || !topicNames.isEmpty() || once) {
       throw CommandException.createUsageError(
-          "'promote' must follow 'mirror' directly, and takes neither --source nor --once");
+          "'promote' must follow 'mirror' directly, and takes no --once");
+    }
+    if (drainedAddresses == null && drainedConfig != null) {
+      throw CommandException.createUsageError("--source-config needs --source");
     }
     if (promoteConfirmation.isRequired()) {
       ConfirmationOptions.requestConfirmation(
-          "Records that the mirror has not copied yet will stay only in the source, and new ones will take their offsets.");
+          "Records that the mirror has not copied yet will stay only in the source.");
     }
+    List<String> names = requireNonNullElse(promotedNames, List.of());
+    List<String> drainedNames =
+        drainedAddresses == null
+            ? List.of()
+            : drainSource(drainedAddresses, drainedConfig, promoteAdmin, names);
     var promoted =
         promoteAdmin
             .createConnection()
             .execute(
-                new AdminRequest.PromoteTopics(requireNonNullElse(promotedNames, List.of())),
+                drainedNames.isEmpty()
+                    ? new AdminRequest.PromoteTopics(names)
+                    : new AdminRequest.PromoteDrainedTopics(names.isEmpty() ? drainedNames : names),
                 AdminResponse.TopicList.class);
     promoteOutput.printResult(
         promoted,
@@ -151,36 +169,67 @@ public final class MirrorCommand implements Callable<Integer> {
             .formatted(promoted.topics().size()));
   }
 
-  private String requireSourceAddresses() {
-    if (sourceAddresses == null) {
-      throw CommandException.createUsageError(
-          "--source is missing; name Kafka ports of the cluster to follow");
+  /** Copies the rest of the mirrored topics with {@code names}, or of all, and returns theirs. */
+  private static List<String> drainSource(
+      String addresses, @Nullable Path config, AdminOptions admin, List<String> names)
+      throws IOException, InterruptedException {
+    try (var progress = new Progress();
+        EnvelopeClient client = admin.createEnvelopeClient()) {
+      SourceCluster source = createSource(addresses, config, /* strict= */ true);
+      ClusterClient target = createTarget(admin, client);
+      List<String> mirroredNames =
+          target.readCatalog().topics().stream()
+              .filter(Topic::isMirrored)
+              .map(Topic::name)
+              .filter(name -> names.isEmpty() || names.contains(name))
+              .toList();
+      if (!mirroredNames.isEmpty()) {
+        var mirror =
+            new Mirror(
+                source,
+                target,
+                Set.copyOf(mirroredNames),
+                /* once= */ true,
+                MirrorCommand::printWarning);
+        mirror.runMirror(report -> progress.showStatus(formatLag(report)));
+        mirror.checkSourceIsDrained();
+      }
+      return mirroredNames;
+    } catch (MirrorException e) {
+      throw new CommandException(e.getMessage() + ".", e);
     }
-    for (String address : sourceAddresses.split(",", -1)) {
+  }
+
+  private static SourceCluster createSource(String addresses, @Nullable Path config, boolean strict)
+      throws IOException {
+    for (String address : addresses.split(",", -1)) {
       if (HostAndPort.parseAddress(address.strip()).isEmpty()) {
         throw CommandException.createUsageError(
             "--source must list addresses of the form HOST:PORT, but contains '%s'"
                 .formatted(address));
       }
     }
-    return sourceAddresses;
+    var properties = new Properties();
+    if (config != null) {
+      // A byte order mark would become a part of the first key, which would then be ignored.
+      properties.load(new StringReader(Files.readString(config).replaceFirst("^\uFEFF", "")));
+    }
+    return new SourceCluster(
+        addresses,
+        properties.stringPropertyNames().stream()
+            .collect(Collectors.toMap(key -> key, properties::getProperty)),
+        strict);
   }
 
-  private Map<String, String> readSourceProperties() throws IOException {
-    var properties = new Properties();
-    if (sourceConfig != null) {
-      try {
-        // A byte order mark would become a part of the first key, which would then be ignored.
-        properties.load(
-            new StringReader(Files.readString(sourceConfig).replaceFirst("^\uFEFF", "")));
-      } catch (CharacterCodingException _) {
-        throw CommandException.createUsageError(
-            "--source-config %s is not in UTF-8; convert it, as 'iconv -f ISO-8859-1 -t UTF-8' does"
-                .formatted(sourceConfig));
-      }
-    }
-    return properties.stringPropertyNames().stream()
-        .collect(Collectors.toMap(key -> key, properties::getProperty));
+  private static ClusterClient createTarget(AdminOptions admin, EnvelopeClient client)
+      throws IOException, InterruptedException {
+    return new ClusterClient(
+        ClusterClient.createTransport(client),
+        BackupEndpoints.listKafkaAddresses(admin.createConnection()));
+  }
+
+  private static void printWarning(String text) {
+    System.err.println("warning: " + text + ".");
   }
 
   private void printReport(MirrorReport report) {
