@@ -77,3 +77,8 @@
 - [Kafka Streams stays blocked after a delivery timeout (open)](streams-after-delivery-timeout.md)
 - [Sarama could not read a partition with a zstd batch](zstd-for-old-fetch-versions.md)
 - [An automatic replacement ignored the heap of its target](replacement-beyond-heap.md)
+- [A promotion gave new appends the offsets of unmirrored records](promotion-reused-offsets.md)
+- [`read --follow` did not notice that a recovery had lost records that it had printed](reader-misses-lost-records.md)
+- [A repeated `restore` reported success for a partition that a recovery had emptied](repeated-restore-after-recovery.md)
+- [Two restores of one backup assigned the same offsets (partly open)](restore-with-skewed-clocks.md)
+- [A recovery could leave a promoted or restored partition read-only for ever](survivor-that-missed-end-of-imports.md)

@@ -15,6 +15,8 @@ import io.flotilla.common.log.TopicImport;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.security.AccessPolicy;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +36,7 @@ import java.util.stream.Gatherers;
 public final class Restore {
   private static final int MAX_TOPICS_PER_CREATION = 1000;
   private static final int MAX_TOPICS_PER_PUBLICATION = 10_000;
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(1);
 
   private final ClusterClient cluster;
   private final BackupReader reader;
@@ -64,16 +67,17 @@ public final class Restore {
     if (!savedTopics.isEmpty()
         && existingTopics.size() == savedTopics.size()
         && existingTopics.values().stream().allMatch(Topic::isPublished)) {
+      checkImportsAreIntact(existingTopics);
       // An earlier run can have selected all topics by name, and so restored no other state.
       prerequisite.restoreState(cluster.readCatalog().accessPolicy());
       return 0;
     }
+    long backupAgeMillis = computeMaxBackupAgeMillis();
     List<Pack> packs = reader.listPacks(manifest);
     Map<PartitionKey, Long> sizes = reader.checkIndexes(manifest, packs);
     Map<String, Topic> topics = createTopics();
     List<PartitionRestore> partitions = new ArrayList<>();
     Map<UUID, UUID> newTopicIds = new HashMap<>();
-    long backupAgeMillis = System.currentTimeMillis() - manifest.startedAtMillis();
     for (BackupManifest.SavedTopic saved : savedTopics) {
       Topic topic = requireNonNull(topics.get(saved.name()));
       // The consumers of a published topic can have committed later offsets.
@@ -113,6 +117,41 @@ public final class Restore {
           BackupResponse.Completed.class);
     }
     return copiedBytes;
+  }
+
+  /**
+   * The age raises the resume offsets, so it must be positive and grow from one restore to the
+   * next, also if the machine of the backup had a later clock.
+   */
+  private long computeMaxBackupAgeMillis() throws BackupException {
+    long ageMillis = System.currentTimeMillis() - manifest.startedAtMillis();
+    if (ageMillis < -MAX_CLOCK_SKEW.toMillis()) {
+      throw new BackupException(
+          "backup %d began at %s, which is more than %d hours ahead of this machine's clock; correct the clock"
+              .formatted(
+                  manifest.number(),
+                  Instant.ofEpochMilli(manifest.startedAtMillis()),
+                  MAX_CLOCK_SKEW.toHours()));
+    }
+    return ageMillis + MAX_CLOCK_SKEW.toMillis();
+  }
+
+  /** Throws if a recovery has changed a partition since an earlier run, before its resumption. */
+  private void checkImportsAreIntact(Map<String, Topic> topics)
+      throws IOException, InterruptedException {
+    List<PartitionRestore> partitions = new ArrayList<>();
+    for (BackupManifest.SavedTopic saved : savedTopics) {
+      Topic topic = requireNonNull(topics.get(saved.name()));
+      Set<Integer> importingIds = Set.copyOf(requireNonNull(topic.importState()).partitionIds());
+      for (int index = 0; index < saved.partitions().size(); index++) {
+        if (importingIds.contains(topic.partitionIds()[index])) {
+          partitions.add(new PartitionRestore(saved, topic, index, /* backupAgeMillis= */ 0));
+        }
+      }
+    }
+    commitImports(
+        cluster.assignWorkers(partitions, PartitionRestore::getPartitionId, _ -> 1),
+        partition -> BatchImport.createQuery(partition.getPartitionId()));
   }
 
   /**

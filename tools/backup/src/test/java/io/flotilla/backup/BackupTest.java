@@ -235,7 +235,7 @@ class BackupTest {
   private void assertRestoreEqualsSource() throws Exception {
     InMemoryNode destination = runRestore();
     assertThat(destination.endOffset - source.endOffset)
-        .isBetween(500_000_000_000L, 501_000_000_000L);
+        .isBetween(586_400_000_000L, 587_400_000_000L);
     assertThat(destination)
         .usingRecursiveComparison()
         .comparingOnlyFields("startOffset", "batches")

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A reader's position in one partition. Owned by the reader's event loop. */
 final class ReadCursor {
+  /** Half of the shortest gap of a recovery, which can begin below the cursor. */
+  private static final long MAX_CLEANED_OFFSET_COUNT = 250_000_000_000L;
+
   private record BatchId(long lastOffset, int leaderEpoch, long checksum, int recordCount) {
     BatchId(RecordBatch batch) {
       this(
@@ -104,12 +107,13 @@ final class ReadCursor {
       return;
     }
     BatchId expected = requireNonNull(lastBatch);
-    // A later batch shows that retention has deleted the last one, or that it is in a gap.
-    if (firstBatch.baseOffset() < nextOffset
-        && !Objects.equals(firstBatch.countOrNull(), 0)
-        && startOffset <= expected.lastOffset()
-        && !expected.equals(new BatchId(firstBatch))
-        && !expected.canBeCleanedTo(firstBatch)) {
+    boolean isReplaced =
+        firstBatch.baseOffset() < nextOffset
+            && !Objects.equals(firstBatch.countOrNull(), 0)
+            && !expected.equals(new BatchId(firstBatch))
+            && !expected.canBeCleanedTo(firstBatch);
+    boolean isSkipped = firstBatch.baseOffset() - nextOffset > MAX_CLEANED_OFFSET_COUNT;
+    if (startOffset <= expected.lastOffset() && (isReplaced || isSkipped)) {
       throw new ClientException(
           "Cannot read %s at offset %d: a recovery has lost the record at offset %d, which was already read"
               .formatted(partition, nextOffset, expected.lastOffset()));
