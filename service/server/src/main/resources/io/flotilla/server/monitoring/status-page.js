@@ -231,16 +231,18 @@ function sleepMs(durationMs) {
   return new Promise((resolve) => setTimeout(resolve, durationMs));
 }
 
-/** Fills the element with the resource's name, or shows there why that is impossible. */
+/** Fills the element with the resource's name. If the node does not answer, its last state stays. */
 async function pollSection(resource, createChildren) {
   for (;;) {
     try {
       const response = await fetchResource(resource);
       const body = await response.json();
       setChildren(resource, response.ok ? createChildren(body) : [createNote(body.message)]);
+      model.errorsByResource.delete(resource);
     } catch (error) {
-      setChildren(resource, [createNote(`No ${resource}: ${error.message}`)]);
+      model.errorsByResource.set(resource, `The ${resource} are outdated or missing (${error.message}).`);
     }
+    renderWarnings();
     await sleepMs(SURVEY_INTERVAL_MS);
   }
 }
