@@ -82,3 +82,4 @@
 - [A repeated `restore` reported success for a partition that a recovery had emptied](repeated-restore-after-recovery.md)
 - [Two restores of one backup assigned the same offsets (partly open)](restore-with-skewed-clocks.md)
 - [A recovery could leave a promoted or restored partition read-only for ever](survivor-that-missed-end-of-imports.md)
+- [librdkafka's false truncation repeats (open)](false-truncation-in-librdkafka.md)
