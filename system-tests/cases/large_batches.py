@@ -123,8 +123,8 @@ def test_fetches_beyond_connection_limit(cluster):
 
 
 def test_fetches_with_documented_heap(cluster):
-    """The limit of one address is 10,485 connections."""
-    check_simultaneous_fetches(cluster, 2048, 10_000, 10_000)
+    """The limit of one address is 10,485 connections, or 9,375 with 20,000 open files."""
+    check_simultaneous_fetches(cluster, 2048, 10_000, 9375)
 
 
 def start_consumers(cluster, consumer_count):
