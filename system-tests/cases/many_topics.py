@@ -5,7 +5,14 @@ import secrets
 import time
 
 from harness.librdkafka import RecordingProducer
-from harness.promise import check_equal, check_no_exit, check_promise, mark_slow, mark_timed
+from harness.promise import (
+    check_equal,
+    check_no_exit,
+    check_promise,
+    mark_expected_failure,
+    mark_slow,
+    mark_timed,
+)
 from harness.support import log_event, poll_until
 
 NAMES_PER_REQUEST = 5000
@@ -129,3 +136,17 @@ def test_long_names_beyond_small_heap(cluster):
     cluster.start_nodes(list(cluster.nodes))
     cluster.wait_until_healthy()
     check_no_exit(cluster)
+
+
+@mark_expected_failure
+@mark_slow
+@mark_timed
+def test_elections_in_large_creation(cluster):
+    """150,000 long names are created, or 100 in a control run."""
+    cluster.heap_mb, cluster.java_options = 2048, "-XX:ActiveProcessorCount=4"
+    cluster.initialize(3, 1)
+    earlier_count = count_elections(cluster)
+    name_count = 100 if cluster.is_control else 150_000
+    names = [secrets.token_urlsafe(200)[:MAX_NAME_CHARACTERS] for _ in range(name_count)]
+    create_topics(cluster, names, attempt_count=3)
+    check_equal(f"election_count={count_elections(cluster) - earlier_count}", "election_count=0")
