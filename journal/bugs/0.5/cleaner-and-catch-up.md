@@ -14,6 +14,8 @@
 | Wait without a limit | A node runs one pass at a time, so one member would stop the cleaning of all groups that the node leads |
 | Wait for a full member too | It copies nothing, and can need the pass to get space |
 
+A `Replace` confirmed the topic's settings before it waited, so it could follow an answered change of the policy to `delete`. In release 0.4 that took an overload, and these waits made it likelier. It now confirms them after its wait.
+
 **Cost.** No compaction in a group during a replacement or a catch-up, and a pass runs at the speed of the slowest member. The replacement now takes 51 s, which is the time of the copy.
 
-**Tests.** `CompactionScenarioTest.passWaitsForMemberThatIsBehind`, and the cases of `cleaner_catch_up`.
+**Tests.** `CompactionScenarioTest.passWaitsForMemberThatIsBehind` and `.replacementThatHasWaitedConfirmsThePolicyAgain`, and the cases of `cleaner_catch_up`.

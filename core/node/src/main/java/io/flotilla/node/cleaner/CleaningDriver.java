@@ -269,13 +269,17 @@ final class CleaningDriver {
       return;
     }
     outputId = null;
-    // The local settings can be outdated, and a replacement cannot be undone.
+    waitForAdmission(() -> replaceInputs(input));
+  }
+
+  /** The local settings can be outdated, and a replacement cannot be undone. */
+  private void replaceInputs(SegmentInfo lastInput) {
     cleaner
         .catalog()
         .refreshTopics(
             current -> {
-              if (current && hasUnchangedSettings()) {
-                commitStep(createReplacement(input), this::beginInput);
+              if (current && hasUnchangedSettings() && isLeadingOwner()) {
+                commitAdmittedStep(createReplacement(lastInput), this::beginInput);
               } else {
                 abortPass(/* stall= */ null);
               }
@@ -396,6 +400,11 @@ final class CleaningDriver {
   }
 
   private void commitStep(CleaningStep step, Runnable nextStep) {
+    waitForAdmission(() -> commitAdmittedStep(step, nextStep));
+  }
+
+  /** Runs {@code action} when the group has room for a step, unless the pass ends first. */
+  private void waitForAdmission(Runnable action) {
     if (!isLeadingOwner()) {
       abortPass(/* stall= */ null);
     } else if (plan.lowSpace()
@@ -405,21 +414,25 @@ final class CleaningDriver {
     } else if (pacer.isMemberCatchingUp()) {
       abortPass(CleanerStall.MEMBER_BEHIND);
     } else if (pacer.isLastStepUnreplicated()) {
-      scheduler.schedule(tuning.tickIntervalNanos(), () -> commitStep(step, nextStep));
+      scheduler.schedule(tuning.tickIntervalNanos(), () -> waitForAdmission(action));
     } else if (!group.getReplica().hasRoomForAppends()) {
-      scheduler.schedule(OVERLOAD_PAUSE_NANOS, () -> commitStep(step, nextStep));
+      scheduler.schedule(OVERLOAD_PAUSE_NANOS, () -> waitForAdmission(action));
     } else {
-      proposeStep(
-          step,
-          applied -> {
-            if (applied && isCurrent()) {
-              pacer.recordAppliedStep();
-              nextStep.run();
-            } else {
-              abortPass(/* stall= */ null);
-            }
-          });
+      action.run();
     }
+  }
+
+  private void commitAdmittedStep(CleaningStep step, Runnable nextStep) {
+    proposeStep(
+        step,
+        applied -> {
+          if (applied && isCurrent()) {
+            pacer.recordAppliedStep();
+            nextStep.run();
+          } else {
+            abortPass(/* stall= */ null);
+          }
+        });
   }
 
   private void failPass(CleanerStall stall, String cause) {

@@ -1,5 +1,6 @@
 package io.flotilla.simulator.scenario;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,13 +12,16 @@ import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.runtime.Lane;
+import io.flotilla.partition.CleaningStep;
 import io.flotilla.partition.OwnedPartition;
+import io.flotilla.schema.Tag;
 import io.flotilla.simulator.checker.KeyedLog;
 import io.flotilla.simulator.checker.KeyedLog.KeyedRecord;
 import io.flotilla.simulator.checker.ProducedBatch;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import io.flotilla.storage.segment.ActiveSegment;
 import io.flotilla.storage.segment.SegmentStore;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -205,6 +209,35 @@ class CompactionScenarioTest extends RecoveryScenarioBase {
     frames.stopDropping();
     assertCleanOnEveryVoter(SOURCE);
     waitForStalls(List.of());
+  }
+
+  @Test
+  void replacementThatHasWaitedConfirmsThePolicyAgain() {
+    appendBatch(
+        KeyedLog.encodeBatch(
+            keyedClient.getPartitionId(), List.of(log.addRecord(1, 7), log.addRecord(1, 8))));
+    cluster.runFor(ofSeconds(3));
+    SimulatedNode leader = keyedClient.findLeader();
+    SimulatedNode follower = findFollower();
+    byte[] writeTag =
+        ByteBuffer.allocate(Integer.BYTES)
+            .putInt(CleaningStep.Write.class.getAnnotation(Tag.class).value())
+            .array();
+    PeerFrames frames = PeerFrames.install(cluster.getNetwork());
+    frames.dropFrames(
+        frame ->
+            frame.isAddressedTo(follower)
+                && new String(frame.bytes(), ISO_8859_1)
+                    .contains(new String(writeTag, ISO_8859_1)));
+    startCompaction();
+    cluster.waitUntil(() -> getPartition(leader).findCleanerOutput() != null);
+    cluster.runFor(ofSeconds(1));
+
+    cluster.setTopicSettings(NAME, Map.of("cleanup.policy", "delete"));
+    frames.stopDropping();
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(scanLog()).hasSize(2);
   }
 
   @Test
