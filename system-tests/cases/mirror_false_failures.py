@@ -4,13 +4,15 @@ import random
 import signal
 import time
 
+from confluent_kafka import TopicPartition
+
 from cases.cleaner_batches import append_batch, read_values
 from cases.mirror_compaction import append_keys, list_keys
 from cases.mirrors import create_standby, mirror_once, start_mirror, try_mirror
 from harness import releases
 from harness.apache_kafka import ApacheKafka
 from harness.librdkafka import RecordingProducer, create_producer
-from harness.promise import check_promise
+from harness.promise import check_promise, mark_expected_failure
 from harness.support import poll_until, wait_until
 
 
@@ -42,6 +44,25 @@ def test_cleaned_batch_with_large_record(cluster):
     append_batch(cluster, [(b"small", b"new")])
     poll_until(lambda: read_values(cluster, b"small") == [b"new"], 30, 1)
     check_mirror_succeeds(cluster, create_standby(cluster, node_count=1))
+
+
+@mark_expected_failure
+def test_kafka_killed_after_deletion(cluster):
+    """Kafka saves a start offset every 60 s. In a control run it is not killed."""
+    cluster.initialize(1, 1)
+    kafka = ApacheKafka(cluster)
+    kafka.create_topic("auth")
+    append_keys(create_producer(kafka), 0, range(10), "value")
+    mirror_once(kafka, cluster)
+    for future in kafka.admin.delete_records([TopicPartition("auth", 0, 10)]).values():
+        future.result(30)
+    mirror_once(kafka, cluster)
+    if not cluster.is_control:
+        kafka.kill_brokers([1])
+        kafka.start_broker(1)
+        kafka.wait_for_brokers()
+    append_keys(create_producer(kafka), 0, [10], "value")
+    check_mirror_succeeds(kafka, cluster)
 
 
 def test_paused_mirror_after_second_mirror(cluster):

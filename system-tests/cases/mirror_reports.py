@@ -20,7 +20,7 @@ from cases.mirrors import (
     try_mirror,
     write_records,
 )
-from harness import wire
+from harness import releases, wire
 from harness.apache_kafka import FIRST_PORT, HOST, ApacheKafka
 from harness.drivers import start_kafkajs
 from harness.librdkafka import RecordingProducer, create_consumer, create_producer, read_partitions
@@ -292,3 +292,27 @@ def test_batches_larger_than_heap(cluster, monkeypatch):
     results = [try_mirror(kafka, cluster) for _ in range(2)]
     check_promise(not any(result.returncode for result in results), "exit_status=0", results)
     check_equal(get_bounds(cluster), (0, 151))
+
+
+@mark_slow
+def test_records_deleted_by_release_0_4(cluster):
+    """The target runs 0.4 during the first copies. In a control run it always runs 0.5."""
+    if not cluster.is_control:
+        releases.select_previous_release(cluster, [1], 4)
+    kafka = start_clusters(cluster, {"retention.bytes": 2 << 20})
+    commit_offset(kafka, "settlement", 10)
+    for _ in range(2):
+        write_records(kafka, "auth", 300, value_bytes=10_000)
+        mirror_once(kafka, cluster)
+        time.sleep(8)
+    if not cluster.is_control:
+        releases.upgrade_nodes(cluster, [1])
+        cluster.run_command("upgrade finish --yes")
+    result = try_mirror(kafka, cluster)
+    check_condition(read_next_offset(kafka, "settlement") == 10, "The source has deleted records")
+    next_offset = read_next_offset(cluster, "settlement")
+    check_promise(
+        result.returncode != 0 or next_offset == 10,
+        "an error, or next_offset=10",
+        f"exit_status={result.returncode} {next_offset=} stdout={result.stdout[:80]}",
+    )

@@ -83,3 +83,4 @@
 - [Two restores of one backup assigned the same offsets (partly open)](restore-with-skewed-clocks.md)
 - [A recovery could leave a promoted or restored partition read-only for ever](survivor-that-missed-end-of-imports.md)
 - [librdkafka's false truncation repeats (open)](false-truncation-in-librdkafka.md)
+- [`backup --follow` waited for every retired node in turn](backup-waits-for-retired-nodes.md)

@@ -14,3 +14,6 @@ Copying the limits only at the promotion was rejected: a promotion has no source
 source has deleted, or in a restored partition before `partition resume`. The check does less work than before, so it was not timed.
 
 **Tests.** `MirrorScenarioTest.retentionAppliesOnlyAfterPromotion`, and `group_behind_size_limit` and `group_behind_age_limit` of `cases/mirror_reports.py`.
+
+**Copies of 0.4.** A model-made test of the fix upgraded a target that had already deleted records, and `--once` certified it. A copy that starts later than its source now counts as failed, but keeps getting
+records, because Kafka can also undo a deletion in a crash (`records_deleted_by_release_0_4`).

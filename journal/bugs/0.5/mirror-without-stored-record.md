@@ -13,3 +13,6 @@ A copy without records fails if the source starts below it.
 which cannot be told from a lost log, and fails the topic too.
 
 **Tests.** `deletion_after_empty_copy` and `lost_partition_after_expiry` of `cases/mirror_reports.py`, and `PartitionCursorTest`.
+
+**Still open** is that false failure (`kafka_killed_after_deletion` of `cases/mirror_false_failures.py`). In both situations the source has the same topic ID, leader epoch and bounds, and the target has no record
+to compare, so only a stored digest of a deleted record, a new format, could tell them apart. The message names the remedy, and the old behavior lost records silently.

@@ -21,9 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -57,14 +55,13 @@ public final class ClusterClient {
   }
 
   private final NodeTransport transport;
-  private final CopyOnWriteArrayList<String> addresses;
-  private final AtomicInteger nextAddressIndex = new AtomicInteger();
+  private final NodeAddresses addresses;
   private final Map<Integer, String> leaderAddresses = new ConcurrentHashMap<>();
   private long nextRefreshNanos = System.nanoTime();
 
   public ClusterClient(NodeTransport transport, List<String> kafkaAddresses) {
     this.transport = transport;
-    addresses = new CopyOnWriteArrayList<>(kafkaAddresses);
+    addresses = new NodeAddresses(kafkaAddresses, System::nanoTime);
   }
 
   public static NodeTransport createTransport(EnvelopeClient client) {
@@ -141,7 +138,7 @@ public final class ClusterClient {
   Set<Integer> findDeletedPartitions(Collection<Integer> partitionIds)
       throws BackupException, InterruptedException {
     Set<Integer> deletedIds = new HashSet<>();
-    if (tryRequest(selectAddress(), new BackupRequest.ReadCatalog())
+    if (tryRequest(addresses.selectAddress(), new BackupRequest.ReadCatalog())
         instanceof BackupResponse.Catalog catalog) {
       deletedIds.addAll(partitionIds);
       catalog
@@ -153,12 +150,20 @@ public final class ClusterClient {
 
   public <T extends BackupResponse> T callAnyNode(BackupRequest request, Class<T> responseType)
       throws BackupException, InterruptedException {
+    return callAnyNode(addresses.selectAddress(), request, responseType);
+  }
+
+  private <T extends BackupResponse> T callAnyNode(
+      String firstAddress, BackupRequest request, Class<T> responseType)
+      throws BackupException, InterruptedException {
     var timer = new RetryTimer();
-    while (true) {
-      BackupResponse response = tryRequest(selectAddress(), request);
+    for (String address = firstAddress; ; address = addresses.selectAddress()) {
+      BackupResponse response = tryRequest(address, request);
       if (!(response instanceof BackupResponse.Failure failure)) {
         return responseType.cast(response);
       }
+      // A node that is cut off answers too, and must not remain the only one that is asked.
+      addresses.recordFailure(address);
       timer.waitForRetry(failure.message());
     }
   }
@@ -222,13 +227,17 @@ public final class ClusterClient {
   }
 
   private synchronized void loadRoutes() throws BackupException, InterruptedException {
-    var routes = callAnyNode(new BackupRequest.ListRoutes(), BackupResponse.Routes.class);
+    var routes =
+        callAnyNode(
+            addresses.selectNextAddress(),
+            new BackupRequest.ListRoutes(),
+            BackupResponse.Routes.class);
     Map<Integer, String> addressesByNode = new HashMap<>();
     routes
         .brokers()
         .forEach(
             broker -> addressesByNode.put(broker.nodeId(), broker.host() + ":" + broker.port()));
-    addresses.addAllAbsent(addressesByNode.values());
+    addresses.setListedAddresses(addressesByNode.values());
     routes
         .leaderIdsByPartition()
         .forEach(
@@ -237,18 +246,16 @@ public final class ClusterClient {
     nextRefreshNanos = System.nanoTime() + MIN_REFRESH_INTERVAL_NANOS;
   }
 
-  private String selectAddress() {
-    return addresses.get(Math.floorMod(nextAddressIndex.getAndIncrement(), addresses.size()));
-  }
-
   private BackupResponse tryRequest(String address, BackupRequest request)
       throws BackupException, InterruptedException {
     BackupResponse response;
     try {
       response = transport.sendRequest(address, request);
     } catch (IOException e) {
+      addresses.recordFailure(address);
       return new BackupResponse.Failure(/* retriable= */ true, String.valueOf(e.getMessage()));
     }
+    addresses.recordAnswer(address);
     if (response instanceof BackupResponse.Failure failure && !failure.retriable()) {
       throw new BackupException(failure.message());
     }

@@ -63,6 +63,7 @@ final class CatchUp {
         Thread.sleep(RETRY_DELAY_MILLIS);
       }
     }
+    round.partitions().forEach(partition -> partition.addMissingStart(failuresByName));
     return failuresByName;
   }
 

@@ -252,6 +252,7 @@ public final class Mirror {
   private MirrorReport createReport() {
     List<MirroredPartition> partitions = listCopiedPartitions();
     Map<String, String> failuresByName = collectFailures();
+    partitions.forEach(partition -> partition.addMissingStart(failuresByName));
     MirroredPartition slowest = null;
     // A topic that the mirror fails to add counts once its regular discovery is overdue.
     Long topicsAgeMillis = topicsCompletionTime.findAgeMillis();

@@ -3,6 +3,7 @@ package io.flotilla.mirror;
 import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicSetting;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
@@ -28,6 +29,7 @@ final class MirroredPartition {
   private long settingsReadNanos;
   private long settingsUnchangedSinceNanos;
   private boolean createdByThisRun;
+  private @Nullable String missingStartCause;
 
   /** Negative until the source is known to continue the target's log. */
   private long endOffset = -1;
@@ -132,6 +134,18 @@ final class MirroredPartition {
   /** The target had no record at {@code nanos}. */
   synchronized void recordEmptyCopy(long nanos) {
     tombstonesCopiedNanos = nanos;
+  }
+
+  /** {@code cause} is null if the target has the source's first records. */
+  synchronized void setMissingStartCause(@Nullable String cause) {
+    missingStartCause = cause;
+  }
+
+  /** Such a copy continues, but counts as failed in each result. */
+  synchronized void addMissingStart(Map<String, String> failuresByName) {
+    if (missingStartCause != null) {
+      failuresByName.putIfAbsent(sourcePartition.topic(), missingStartCause);
+    }
   }
 
   synchronized void markCreatedByThisRun() {

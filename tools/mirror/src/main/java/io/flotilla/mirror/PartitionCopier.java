@@ -153,7 +153,7 @@ final class PartitionCopier {
     }
     long requestNanos = System.nanoTime();
     Map<TopicPartition, FetchResponseData.PartitionData> results =
-        logs.fetchBatches(node, positions);
+        logs.fetchBatches(node, positions, /* waitsForRecords= */ true);
     List<BatchImport> imports = new ArrayList<>();
     List<PartitionCursor> advanced = new ArrayList<>();
     List<PartitionCursor> outOfRange = new ArrayList<>();
@@ -227,7 +227,8 @@ final class PartitionCopier {
           FetchResponseData.PartitionData data =
               logs.fetchBatches(
                       node,
-                      Map.of(name, cursor.createFetch(offset, SourceLogs.MAX_PARTITION_BYTES)))
+                      Map.of(name, cursor.createFetch(offset, SourceLogs.MAX_PARTITION_BYTES)),
+                      /* waitsForRecords= */ false)
                   .get(name);
           Errors error = data == null ? Errors.NETWORK_EXCEPTION : Errors.forCode(data.errorCode());
           if (data == null || error != Errors.NONE) {

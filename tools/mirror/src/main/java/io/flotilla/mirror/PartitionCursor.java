@@ -121,14 +121,7 @@ final class PartitionCursor {
   /** Returns the imports that continue the target's log with the result of {@link #createFetch}. */
   List<BatchImport> createImports(FetchResponseData.PartitionData data) {
     long fetchOffset = getFetchOffset();
-    if (!hasTail
-        && !hasFetched()
-        && 0 <= data.logStartOffset()
-        && data.logStartOffset() < startOffset) {
-      throw createDivergence(
-          "it starts at offset %d, below the mirrored start offset %d, and no mirrored record is left to compare"
-              .formatted(data.logStartOffset(), startOffset));
-    }
+    checkStartOffset(data.logStartOffset());
     sourceStartOffset = Math.max(0, data.logStartOffset());
     readableEndOffset = getReadableEndOffset(data);
     acknowledgedEndOffset = data.highWatermark();
@@ -157,6 +150,26 @@ final class PartitionCursor {
             || (converted.endOffset() == endOffset && newStartOffset <= importedStartOffset)
         ? List.of()
         : divideBatches(converted, newStartOffset);
+  }
+
+  /**
+   * The retention of release 0.4 has deleted records of copies, and Kafka can forget a deletion in
+   * a crash. With a last record to compare, the later ones can still be copied.
+   */
+  private void checkStartOffset(long newSourceStartOffset) {
+    if (newSourceStartOffset < 0 || newSourceStartOffset >= startOffset) {
+      partition.setMissingStartCause(null);
+      return;
+    }
+    String cause =
+        "it starts at offset %d, below the mirrored start offset %d. If a crash has undone a deletion of records at the source, repeat the deletion"
+            .formatted(newSourceStartOffset, startOffset);
+    if (!hasTail) {
+      throw createDivergence(cause + ", and start the mirror again");
+    }
+    partition.setMissingStartCause(
+        "the copy lacks records of partition %s of the source: %s. Otherwise delete the topic in the target, to copy it again"
+            .formatted(partition.getName(), cause));
   }
 
   private static long getReadableEndOffset(FetchResponseData.PartitionData data) {

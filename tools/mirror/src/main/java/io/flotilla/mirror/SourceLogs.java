@@ -32,7 +32,9 @@ record SourceLogs(SourceConnection connection, ProblemLog problems) {
 
   /** Repeats a fetch that a quota has refused, after the delay that the source has asked for. */
   Map<TopicPartition, FetchResponseData.PartitionData> fetchBatches(
-      SourceNode node, Map<TopicPartition, FetchRequest.PartitionData> positions)
+      SourceNode node,
+      Map<TopicPartition, FetchRequest.PartitionData> positions,
+      boolean waitsForRecords)
       throws IOException, InterruptedException {
     Map<Uuid, String> topicNames = new HashMap<>();
     positions.forEach((partition, position) -> topicNames.put(position.topicId, partition.topic()));
@@ -41,7 +43,8 @@ record SourceLogs(SourceConnection connection, ProblemLog problems) {
             ? LAST_VERSION_WITH_TOPIC_NAMES
             : ApiKeys.FETCH.latestVersion();
     FetchRequest.Builder request =
-        FetchRequest.Builder.forConsumer(maxVersion, MAX_WAIT_MILLIS, /* minBytes= */ 1, positions)
+        FetchRequest.Builder.forConsumer(
+                maxVersion, waitsForRecords ? MAX_WAIT_MILLIS : 0, /* minBytes= */ 1, positions)
             .isolationLevel(IsolationLevel.READ_COMMITTED)
             .setMaxBytes(MAX_FETCH_BYTES);
     var response = (FetchResponse) connection.callNode(node, request);
