@@ -24,6 +24,7 @@ If nothing fits, the batch stays, the pass cleans the rest and ends without `Fin
   back 4 MiB with LZ4 and Snappy, and 8 MiB with zstd.
 
 **Cost.** A changed batch is decompressed three times instead of once. A cleaned segment can have twice the size of its input. Behind a batch that must stay whole, tombstones stay, and a pass runs every 10 minutes and maps only as many keys as fit the map.
-The pass over the batch of 80 documents takes 0.5 s and writes 0.85 MB.
+The pass over the batch of 80 documents takes 0.5 s and writes 0.85 MB. One over 100 MB without compression (`scripts/cleaner-speed --megabytes 100 --keys 40000`) took 3.7 s on 0.4 and 4.5 s with this fix
+and the [pacing by members](cleaner-and-catch-up.md). That is one run each, on an overloaded machine whose append latency doubled between the two, so it shows no more than the order of magnitude.
 
 **Tests.** `RecordFilterTest` runs passes with the real codecs, and bounds allocation and output. The cases of `cleaner_batches` and `cleaner_lz4_blocks` run on real processes.
