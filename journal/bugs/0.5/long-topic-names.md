@@ -17,4 +17,6 @@ of 60 characters, and not help a cluster that is above it already.
 **Cost.** A heap of 256 MiB holds 70,000 topics with the longest names instead of 130,000. Names of up to 32 characters cost nothing more. A cluster above the limit keeps running, but cannot add settings.
 Both ends still hold a whole message, and the node thread encodes it.
 
+**A pass that showed nothing.** The case of the new node first passed with 235,000 topics, below the size of a frame, because it ignored a creation that ended with status 503. It now repeats such a request, and requires all 320,000.
+
 **Tests.** `OversizedFrameTest`, `HeapLimitTest.longNamesAndSettingsCountUntilTheirTopicIsDeleted`, and the cases `many_topics.list_of_long_names`, `.new_node_beside_long_names` and `.long_names_beyond_small_heap`.

@@ -6,7 +6,8 @@
 | --- | --- | --- |
 | 2,000 librdkafka consumers follow one partition, heaps of 2 GiB | 1,443 lacked the record after 20 s; 44 times the bytes read; elections | All have it after 4.7 s; each byte read once; no election |
 | 600 kafkajs consumers of three leaders, 256 MiB | `OutOfMemoryError` | About 3.5 s per record; 1.2 to 1.4 times the bytes read |
-| 1,000 simultaneous Fetches of a cold and a hot partition, 256 MiB | `OutOfMemoryError` | All get records |
+| 4,000 such consumers, 2 GiB | `OutOfMemoryError` in 1 of 3 runs | About 25 s per record, with the clients on the same 4 CPUs; 1.2 times the bytes read |
+| 1,000 simultaneous Fetches of a cold and a hot partition, 256 MiB | `OutOfMemoryError` | All get records. Of 10,000, those within the connection limit do: 1,311, or 9,375 with 2 GiB |
 
 **Cause.** A poll copied its first batch, whatever its size, and `FetchResultGate` checked the budget afterwards. Copies that waited for a disk read, for another leader or in the node thread's queue
 were not counted. Those that were counted and did not fit were dropped, so their consumers fetched and copied again. The leader of forwarded polls queued their responses without a limit.
