@@ -260,6 +260,12 @@ final class CleaningDriver {
 
   private void endInput(SegmentInfo input) {
     inputIndex++;
+    if (outputId != null && outputBytes == 0 && isFollowedBySkippedSegment(input)) {
+      // The start offset has passed the measured records. The output must not span that segment,
+      // because it would replace it.
+      abortPass(/* stall= */ null);
+      return;
+    }
     if (outputId == null
         || outputBytes == 0
         || (!plan.lowSpace()
@@ -270,6 +276,12 @@ final class CleaningDriver {
     }
     outputId = null;
     waitForAdmission(() -> replaceInputs(input));
+  }
+
+  private boolean isFollowedBySkippedSegment(SegmentInfo input) {
+    return plan.lowSpace()
+        && inputIndex < inputs.size()
+        && !plan.inputs().get(plan.inputs().indexOf(input) + 1).equals(inputs.get(inputIndex));
   }
 
   /** The local settings can be outdated, and a replacement cannot be undone. */
