@@ -21,6 +21,6 @@ deleted 50 of 50 acknowledged records. The documented retry over HTTP did the sa
 | A catalog index as the token | Not every change raises the version that nodes know, and a node's version can lag |
 
 **Cost.** A retry is refused, with the advice to check the result, if the catalog's leader has started after the first attempt. Behind a load balancer, a change of a subject that was changed in the last 30 s
-succeeds only when both connections of an attempt reach one node. A node of 0.4 refuses the header of a later release with status 400, and ignores the new one.
+succeeds only when both connections of an attempt reach one node. At a load of 190 on 32 cores, a `partition resume` that was delayed beside the end of an import was refused so for its whole 20 s, and had to be run again. A node of 0.4 refuses the header of a later release with status 400, and ignores the new one.
 
 **Tests.** `AdminConnectionTest.datesRetryBackOnlyToAttemptThatCanHaveTakenEffect`, and the cases of `command_retries`, with skews of 3 and 10 s.
