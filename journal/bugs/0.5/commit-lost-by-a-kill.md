@@ -24,3 +24,5 @@
 
 **Tests.** `UnnoticedRollbackTest.leaderThatIsKilledDirectlyAfterCommitExportsAppendThatGroupHasLost` and `block_snapshots.wrong_confirmation_after_kill_at_commit`.
 `leaderThatLosesPowerDirectlyAfterCommitIsOverwritten` is an expected failure.
+
+**A regression.** At first, a replica that could not create its file stopped the node. A model-made test so stopped all three nodes with a full `/dev/shm`. The replica now logs a warning, and runs without the file (`full_shared_memory`).

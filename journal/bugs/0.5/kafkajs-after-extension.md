@@ -11,7 +11,7 @@ is affected, because the built-in partitioners use the same metadata.
 refuses it whole and retriably, and so all requests of the next second. kafkajs then refreshes, and repeats each call. That covers a recreated topic with more partitions too.
 
 A model-made test then lost records in two ways: a refresh overtook a waiting call, and 2,000 waiting calls outlasted the second. So a Metadata response that shows an extension also starts the refusal, at the next request for that
-topic within 4 s. After its first second the refusal lasts until a request has a new partition, since calls leave the client in order, or until a pause of 200 ms, and for 4 s at most.
+topic within 4 s. After its first second the refusal covers only extended topics, and lasts until a request has a new partition, since calls leave the client in order, or until a pause of 200 ms, and for 4 s at most.
 
 | Option | Why not |
 | --- | --- |

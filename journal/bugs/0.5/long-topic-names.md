@@ -20,3 +20,6 @@ Both ends still hold a whole message, and the node thread encodes it.
 **A pass that showed nothing.** The case of the new node first passed with 235,000 topics, below the size of a frame, because it ignored a creation that ended with status 503. It now repeats such a request, and requires all 320,000.
 
 **Tests.** `OversizedFrameTest`, `HeapLimitTest.longNamesAndSettingsCountUntilTheirTopicIsDeleted`, and the cases `many_topics.list_of_long_names`, `.new_node_beside_long_names` and `.long_names_beyond_small_heap`.
+
+**After an upgrade (open).** A model-made test created 75,000 names of 249 characters with 0.4 on heaps of 256 MiB. This release then refuses `node replace`, which it estimates at 271 MiB. Leaving the text out of the check
+would let a plan exhaust the heap, so the new node needs a larger one. `upgraded_heap_limits` is expected to fail.

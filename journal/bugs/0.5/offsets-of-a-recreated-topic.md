@@ -23,6 +23,16 @@ partition, also of a later extension. A repeated deletion finds no partition, so
 
 **What remains.** The catalog knows the last 10,000 deleted names. A topic that was deleted before `upgrade finish`, or whose deletion a recovery of the catalog has lost, leaves no offset. A restored or mirrored topic keeps the offsets of its source.
 
+A model-made test of the fix found five more:
+
+| Symptom | Cause | State |
+| --- | --- | --- |
+| `group recover` listed the leading gap as lost records | `OffsetSurvey` took every short gap for a loss | Fixed; `recovered_leading_gaps` |
+| `flotilla verify` failed a correct recreated topic | It accepted only the gap of a recovery | Fixed; `recreated_bench_topics`. An acknowledged append in that gap is still reported |
+| A connected consumer skips records of a mirrored successor, which 0.4 prevented | The successor has no gap, and `ServedPositions` is deleted | Open. That guess skipped records of restored topics, and missed every reconnection |
+| A deletion that waits for an empty recovery leaves no end offset | The recovered group lacks the partition, and its bound is 0 | Open. The recovery could raise the bound to its resume offset |
+| librdkafka members with `latest` skip the first records | They probably name only existing topics in JoinGroup | Open. A group could remember the deleted topics that it has read |
+
 **Cost.** End offset minus start offset no longer counts the records of such a topic, and Kafka's tools show the gap as lag until a group commits. A Java consumer continues without
 a truncation, where it was reset before. Format version 5 has five more components.
 

@@ -8,7 +8,7 @@
 
 | Trigger | Cause | State |
 | --- | --- | --- |
-| One oversized record beside valid ones | The valid batches were stored | Fixed: a forwarded request with a refused batch stores none of its idempotent batches |
+| One oversized record beside valid ones | The valid batches were stored | Fixed: a forwarded request with a refused batch stores none of its idempotent batches. Its response begins with the cause, because kafkajs reports only the first error, and at first retried without end (`kafkajs_refused_calls`) |
 | Concurrent calls at a change of its node | Calls run at two nodes at once, and one is stored although it fails | Open |
 | Records without keys, and a kill | Each retry runs the partitioner again, so stored records go to other partitions, twice | Open; no partition can see the duplicate |
 | A recreated topic | An unknown producer above sequence 0 counts as a gap | Open |

@@ -172,13 +172,15 @@ final class OffsetSurvey {
   private List<AdminResponse.LostOffsets> listLostOffsets(
       ControllerContext context, Predicate<Recovery.LogBounds> isIncluded) {
     int fenceEpoch = context.state().getRecovery().getFenceEpoch();
+    Map<Integer, Long> firstOffsets = context.state().computeFirstOffsets();
     List<AdminResponse.LostOffsets> lostOffsets = new ArrayList<>();
     PartitionNames.findNames(context.state().listTopics(), latestBounds::containsKey)
         .forEach(
             (partitionId, name) -> {
               Recovery.LogBounds bounds = requireNonNull(latestBounds.get(partitionId));
               if (isIncluded.test(bounds)) {
-                for (OffsetRange range : listLostRanges(bounds, fenceEpoch)) {
+                long firstOffset = firstOffsets.getOrDefault(partitionId, 0L);
+                for (OffsetRange range : listLostRanges(bounds, fenceEpoch, firstOffset)) {
                   lostOffsets.add(
                       new AdminResponse.LostOffsets(name, range.startOffset(), range.endOffset()));
                 }
@@ -188,12 +190,15 @@ final class OffsetSurvey {
   }
 
   /** A partition that the recovery with {@code fenceEpoch} has restored starts after its loss. */
-  private List<OffsetRange> listLostRanges(Recovery.LogBounds bounds, int fenceEpoch) {
+  private List<OffsetRange> listLostRanges(
+      Recovery.LogBounds bounds, int fenceEpoch, long firstOffset) {
     Recovery.LogBounds seal = latestSeals.get(bounds.partitionId());
     long startOffset = bounds.offsets().startOffset();
     if (seal != null && bounds.epoch() == fenceEpoch) {
       startOffset = Math.min(startOffset, seal.offsets().startOffset());
     }
+    // The offsets below a recreated topic's first one never had records.
+    startOffset = Math.max(startOffset, Math.min(firstOffset, bounds.offsets().endOffset()));
     long sealedEndOffset = seal == null ? 0 : seal.offsets().endOffset();
     return new OffsetRange(startOffset, bounds.offsets().endOffset())
         .subtractRanges(survivingRanges.getOrDefault(bounds.partitionId(), List.of())).stream()

@@ -7,6 +7,9 @@ import io.flotilla.raft.RaftReplica;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The last entry that a replica knows to be committed, in the kernel's memory. The WAL gets a
@@ -17,12 +20,14 @@ import java.nio.ByteBuffer;
  * <p>The layout is the term, the index, the leadership ID and a hash of them, 8 bytes each.
  */
 public final class VolatileCommit {
+  private static final Logger LOGGER = LoggerFactory.getLogger(VolatileCommit.class);
   private static final int FILE_BYTES = 4 * Long.BYTES;
 
-  private final DiskFile file;
   private final ByteBuffer buffer = ByteBuffer.allocate(FILE_BYTES);
   private final long replicaId;
-  private boolean closed;
+
+  /** Null after {@link #close}, and if it cannot be created. */
+  private @Nullable DiskFile file;
 
   /** Successive replicas of a group share the file. No method accesses a disk. */
   public VolatileCommit(NodeRuntime runtime, Manifest manifest) {
@@ -33,13 +38,17 @@ public final class VolatileCommit {
               "commit-" + manifest.member().directoryId() + "-" + manifest.groupId(), FILE_BYTES);
       file.read(0, buffer);
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      // No acknowledged append depends on the file while the group keeps its majority.
+      LOGGER.warn(
+          "A kill can lose the commit index: group={} cause={}",
+          manifest.groupId(),
+          e.getMessage());
     }
   }
 
   /** Raises the commit index of the recovered {@code raft} as far as its log matches the entry. */
   public void restoreCommitIndex(RaftReplica raft) {
-    var entry = new EntryId(buffer.flip().getLong(), buffer.getLong(), buffer.getLong());
+    var entry = new EntryId(buffer.clear().getLong(), buffer.getLong(), buffer.getLong());
     long index = Math.min(entry.index(), raft.getLastIndex());
     if (buffer.getLong() == computeHash(entry)
         && raft.hasUncommittedEntry(new EntryId(entry.term(), index, entry.leadershipId()))) {
@@ -49,7 +58,7 @@ public final class VolatileCommit {
 
   /** Must precede the acknowledgments of the appends up to {@code entry}. */
   public void recordEntry(EntryId entry) {
-    if (closed) {
+    if (file == null) {
       return;
     }
     buffer.clear().putLong(entry.term()).putLong(entry.index()).putLong(entry.leadershipId());
@@ -62,10 +71,10 @@ public final class VolatileCommit {
 
   /** Keeps the stored entry, and records no later one. */
   public void close() {
-    if (!closed) {
-      closed = true;
+    if (file != null) {
       try {
         file.close();
+        file = null;
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

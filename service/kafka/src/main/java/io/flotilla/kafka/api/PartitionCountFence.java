@@ -76,9 +76,8 @@ final class PartitionCountFence {
       return false;
     }
     lastRefusalNanos = nowNanos;
-    return refusing
-        || (partitions.get().anyMatch(partition -> isExtended(view, partition))
-            && startRefusal(nowNanos));
+    return partitions.get().anyMatch(partition -> isExtended(view, partition))
+        && (refusing || startRefusal(nowNanos));
   }
 
   private boolean canHaveWaitingCalls(long nowNanos) {

@@ -11,6 +11,7 @@ import io.flotilla.kafka.network.ConnectionGroup;
 import io.flotilla.kafka.network.PipelinedResponse;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
@@ -87,19 +88,33 @@ final class ProduceOperation extends PipelinedResponse {
                     .map(append -> new TopicPartition(append.topicName, append.partitionIndex)));
   }
 
+  /**
+   * After any error, kafkajs reuses the sequences of all partitions of its call. It reports the
+   * first error of the response, which must be that of {@code cause}.
+   */
+  private void refuseCall(PartitionAppend cause) {
+    List<PartitionAppend> idempotentAppends =
+        appends.stream()
+            .filter(append -> !append.hasError())
+            .filter(
+                append ->
+                    RecordBatches.getProducerId(append.batch, 0) > RecordBatches.NO_PRODUCER_ID)
+            .toList();
+    for (PartitionAppend append : idempotentAppends) {
+      append.refuse(Errors.NOT_ENOUGH_REPLICAS, "Another batch of the request is refused");
+    }
+    if (!idempotentAppends.isEmpty()) {
+      appends.sort(
+          Comparator.comparing((PartitionAppend other) -> !other.topicName.equals(cause.topicName))
+              .thenComparing(other -> other.topicName)
+              .thenComparing(other -> !other.equals(cause)));
+    }
+  }
+
   /** Has the node thread submit the appends that have no error. */
   void submitToNodeThread() {
-    if (mode == ConnectionPolicy.Mode.FORWARD
-        && appends.stream().anyMatch(PartitionAppend::hasError)) {
-      // After any error, kafkajs reuses the sequences of all partitions of its call.
-      appends.stream()
-          .filter(append -> !append.hasError())
-          .filter(
-              append -> RecordBatches.getProducerId(append.batch, 0) > RecordBatches.NO_PRODUCER_ID)
-          .forEach(
-              append ->
-                  append.refuse(
-                      Errors.NOT_ENOUGH_REPLICAS, "Another batch of the request is refused"));
+    if (mode == ConnectionPolicy.Mode.FORWARD) {
+      appends.stream().filter(PartitionAppend::hasError).findFirst().ifPresent(this::refuseCall);
     }
     client.connection.submitToNodeThread(new Submission());
   }

@@ -173,7 +173,9 @@ final class StoredPartition {
   }
 
   private void checkNextOffset(long offset) {
-    if (offset - nextOffset >= MIN_RECOVERY_GAP_LENGTH) {
+    // A topic with the name of a deleted one begins with a gap.
+    if (offset - nextOffset >= MIN_RECOVERY_GAP_LENGTH
+        || (appendIds.isEmpty() && offset > nextOffset)) {
       indexesByFirstOffset.put(offset, appendIds.size());
     } else if (offset != nextOffset) {
       findings.addViolation(
