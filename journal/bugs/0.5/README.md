@@ -84,3 +84,5 @@
 - [A recovery could leave a promoted or restored partition read-only for ever](survivor-that-missed-end-of-imports.md)
 - [librdkafka's false truncation repeats (open)](false-truncation-in-librdkafka.md)
 - [`backup --follow` waited for every retired node in turn](backup-waits-for-retired-nodes.md)
+- [The client library still fails valid records under a low message limit (open)](library-under-message-limit.md)
+- [A promotion omits a new topic, or repeats its source's gap (open)](remaining-gaps-of-promotions.md)
