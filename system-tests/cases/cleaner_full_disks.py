@@ -4,7 +4,7 @@ import os
 import time
 
 from harness.file_systems import LoopFileSystem
-from harness.librdkafka import create_producer
+from harness.librdkafka import create_producer, read_partitions
 from harness.promise import check_promise, mark_slow
 from harness.support import check_condition, log_event, poll_until, wait_until
 
@@ -85,3 +85,12 @@ def test_full_disks_of_superseded_records(cluster):
     )
     actual = f"pass_count={count_passes(cluster)} problems={cluster.list_problems()[:1]}"
     check_promise(has_resumed, "free space and appends within 180 s", actual)
+    # Once the disks have space, the next periodic checkpoint deletes the other replaced segments.
+    is_freed = poll_until(lambda: min(disk.get_free_mb() for disk in disks) > 100, 180, 1)
+    check_promise(is_freed, "over 100 MB of free space", [disk.get_free_mb() for disk in disks])
+    if not cluster.is_control:
+        messages = read_partitions(cluster, "auth", [0], 30)
+        offsets = {message.key(): message.offset() for message in messages if not message.error()}
+        # Each round of appends begins at key 0, and the last ones are incomplete.
+        has_latest = len(offsets) == 10 and min(offsets.values()) >= record_count - 20
+        check_promise(has_latest, "the latest values of 10 keys", offsets)

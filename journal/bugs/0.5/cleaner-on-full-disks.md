@@ -14,10 +14,10 @@ A pass that follows one which ran out of space is of the same kind, or a disk wi
 A voter that never deleted replaced segments would stay behind until an operator added space, and its group at two current copies. So below half of its reserve it still deletes them.
 Their successors are then committed on a majority without it, and only the loss of that majority during the copy loses them.
 
-**Wrong guess.** The first version of the case passed without any pass, because a checkpoint had freed enough WAL for one append. It now requires 50 MB of free space.
+**Wrong guess.** The first version of the case passed without any pass, because a checkpoint had freed enough WAL for one append. It now requires 100 MB of free space, and the latest values.
 
 **A loss in the first version,** found by a model-made test of the fix. If the start offset passed a selected segment after its measurement, the empty output continued into the next selected one, and replaced the unselected segments between them:
-110 live keys vanished. The pass now ends there. `low_space_deletions.deletion_during_pass` shows it.
+110 live keys vanished. Every pass now ends instead of replacing a segment that it has not read. The leader checks that, so it holds before `upgrade finish` too. `low_space_deletions.deletion_during_pass` shows it.
 
 **Cost.** A pass with low space reads the partition once more, and is repeated every 30 s while it frees nothing. With a heap below 1 GiB, an eighth of the reserve is less than a segment of 64 MiB, so a segment that keeps more than that stays; `status` then reports `compaction_stalled`.
 

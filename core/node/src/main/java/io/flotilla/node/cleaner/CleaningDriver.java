@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.cluster.protocol.CleanerStall;
 import io.flotilla.common.log.CleanedOffsets;
+import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
@@ -24,7 +25,9 @@ import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
@@ -260,12 +263,6 @@ final class CleaningDriver {
 
   private void endInput(SegmentInfo input) {
     inputIndex++;
-    if (outputId != null && outputBytes == 0 && isFollowedBySkippedSegment(input)) {
-      // The start offset has passed the measured records. The output must not span that segment,
-      // because it would replace it.
-      abortPass(/* stall= */ null);
-      return;
-    }
     if (outputId == null
         || outputBytes == 0
         || (!plan.lowSpace()
@@ -274,14 +271,24 @@ final class CleaningDriver {
       beginInput();
       return;
     }
+    var range = new OffsetRange(outputId.baseOffset(), input.getOffsetRange().endOffset());
     outputId = null;
-    waitForAdmission(() -> replaceInputs(input));
+    if (hasReadAllSegments(range)) {
+      waitForAdmission(() -> replaceInputs(input));
+    } else {
+      abortPass(/* stall= */ null);
+    }
   }
 
-  private boolean isFollowedBySkippedSegment(SegmentInfo input) {
-    return plan.lowSpace()
-        && inputIndex < inputs.size()
-        && !plan.inputs().get(plan.inputs().indexOf(input) + 1).equals(inputs.get(inputIndex));
+  /**
+   * A replacement drops every segment in its range. With low space the inputs are not adjacent, and
+   * an output that the start offset has emptied continues into the next one.
+   */
+  private boolean hasReadAllSegments(OffsetRange range) {
+    Set<SegmentInfo> readInputs = new HashSet<>(inputs.subList(0, inputIndex));
+    return partition.getClosedSegments().stream()
+        .filter(segment -> segment.getOffsetRange().overlapsRange(range))
+        .allMatch(readInputs::contains);
   }
 
   /** The local settings can be outdated, and a replacement cannot be undone. */
