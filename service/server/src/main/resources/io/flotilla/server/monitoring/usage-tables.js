@@ -10,11 +10,7 @@ function createName(text) {
 }
 
 function createRanking(headings, rows, emptyText) {
-  if (rows.length === 0) {
-    return [createNote(emptyText)];
-  }
-  const table = createTable(headings, rows.slice(0, ROW_COUNT));
-  return rows.length > ROW_COUNT ? [table, createNote("Further rows are omitted.")] : [table];
+  return rows.length === 0 ? [createNote(emptyText)] : [createTable(headings, rows.slice(0, ROW_COUNT))];
 }
 
 export function createProblems(problems) {
