@@ -18,6 +18,7 @@ import io.flotilla.mirror.SourceCluster;
 import io.flotilla.server.transport.HostAndPort;
 import java.io.IOException;
 import java.io.StringReader;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -212,7 +213,13 @@ public final class MirrorCommand implements Callable<Integer> {
     var properties = new Properties();
     if (config != null) {
       // A byte order mark would become a part of the first key, which would then be ignored.
-      properties.load(new StringReader(Files.readString(config).replaceFirst("^\uFEFF", "")));
+      try {
+        properties.load(new StringReader(Files.readString(config).replaceFirst("^\uFEFF", "")));
+      } catch (CharacterCodingException _) {
+        throw CommandException.createUsageError(
+            "--source-config %s is not in UTF-8; convert it, as 'iconv -f ISO-8859-1 -t UTF-8' does"
+                .formatted(config));
+      }
     }
     return new SourceCluster(
         addresses,
