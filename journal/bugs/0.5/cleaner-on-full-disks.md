@@ -23,3 +23,6 @@ Their successors are then committed on a majority without it, and only the loss 
 
 **Tests.** The cases of `cleaner_full_disks`, and in `CompactionScenarioTest`: `fullDisksAreCleanedWhateverTheDirtyRatio`, `passThatFreesNoSpaceOnFullDisksIsReportedUntilItFinishes`, `rebuiltNodeDeletesReplacedSegmentsToMakeRoom`
 and `fullVoterKeepsReplacedSegmentsWhileItsReserveHasRoom`.
+
+**Open.** In a model-made test, three segments without a live record preceded one that kept 30 MB, and the pass freed nothing. They share that segment's output, and `LowSpaceSelection` drops them all when it exceeds an eighth of the reserve.
+`low_space_live_tails` is expected to fail.
