@@ -60,6 +60,7 @@ public final class ServerCommand implements Callable<Integer> {
       System.out.println("The settings are valid.\n" + formatSettings(options));
       return ExitCode.OK;
     }
+    CompilerPriority.lowerPriority();
     ClassPreloader.initializeClasses();
     Server server = Server.start(options);
     Runtime.getRuntime().addShutdownHook(Thread.ofPlatform().unstarted(() -> stopServer(server)));

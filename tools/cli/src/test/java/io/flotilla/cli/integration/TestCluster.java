@@ -72,10 +72,12 @@ final class TestCluster implements AutoCloseable {
    * would prove a rollback, and their file names depend on the user name.
    */
   void hideVolatileMarkers() {
-    environment.merge(
-        "FLOTILLA_JAVA_OPTIONS",
-        "-Duser.name=" + UUID.randomUUID(),
-        (first, second) -> first + " " + second);
+    addJavaOptions("-Duser.name=" + UUID.randomUUID());
+  }
+
+  /** Applies to later commands, and overrides earlier options. */
+  void addJavaOptions(String options) {
+    environment.merge("FLOTILLA_JAVA_OPTIONS", options, (first, second) -> first + " " + second);
   }
 
   /** A rebuild from peers would hide that a node could not read its own files. */

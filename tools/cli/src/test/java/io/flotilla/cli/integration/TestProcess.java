@@ -47,6 +47,10 @@ final class TestProcess implements AutoCloseable {
     return this;
   }
 
+  long getPid() {
+    return process.pid();
+  }
+
   boolean isRunning() {
     return process.isAlive();
   }
