@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class RouteTable {
   private final List<Consumer<List<Route>>> changeListeners = new ArrayList<>();
   private final List<Consumer<List<Route>>> publicationListeners = new ArrayList<>();
+  private final List<BiConsumer<Route, Route>> replacementListeners = new ArrayList<>();
 
   /** The partitions of the topology's topics. The route of a deleted partition never changes. */
   private final BitSet listedPartitionIds = new BitSet();
@@ -72,6 +74,9 @@ public final class RouteTable {
         countRoute(route, 1);
         countRoute(previous, -1);
         digest += hashRoute(route) - (previous == null ? 0 : hashRoute(previous));
+        if (previous != null) {
+          replacementListeners.forEach(listener -> listener.accept(previous, route));
+        }
       }
     }
     List<Route> changedRoutes = List.copyOf(changes.values());
@@ -102,6 +107,14 @@ public final class RouteTable {
    */
   public void addListener(Consumer<List<Route>> listener) {
     changeListeners.add(listener);
+  }
+
+  /**
+   * Registers a listener for a known route and the one that replaces it. It runs before the view
+   * has the latter, and must not use this table.
+   */
+  public void addReplacementListener(BiConsumer<Route, Route> listener) {
+    replacementListeners.add(listener);
   }
 
   void addPublicationListener(Consumer<List<Route>> listener) {

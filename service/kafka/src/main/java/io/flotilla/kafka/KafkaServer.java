@@ -117,6 +117,7 @@ public final class KafkaServer implements AutoCloseable {
         Executors.newFixedThreadPool(
             options.validationThreadCount(),
             new DefaultThreadFactory("kafka-validation", /* daemon= */ true));
+    var acceptor = new ConnectionAcceptor(options.connectionLimits(), tls);
     var backend =
         new Backend(
             nodeThread,
@@ -125,7 +126,7 @@ public final class KafkaServer implements AutoCloseable {
             consumerGroups,
             clusterViews,
             localNodeId,
-            new ForwardingStatus());
+            new ForwardingStatus(acceptor::getConnectionCount));
     var recordParser =
         new BackgroundRecordParser(
             validationExecutor, nodeThread, options.apiLimits().maxDecompressedBatchBytes());
@@ -134,7 +135,6 @@ public final class KafkaServer implements AutoCloseable {
     var handlers =
         new ApiHandlers(
             backend, options.apiLimits(), eventLoops.next(), validationExecutor, recordParser);
-    var acceptor = new ConnectionAcceptor(options.connectionLimits(), tls);
     var sharedBudgets = SharedBudgets.createBudgets(options.connectionLimits());
     var quotaTable = new QuotaTable(backend::listQuotas);
     BiFunction<EventExecutor, Integer, ConnectionGroup> groupFactory =

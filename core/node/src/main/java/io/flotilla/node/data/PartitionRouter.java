@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,11 @@ public final class PartitionRouter {
   /** Registers a listener for partitions that have a new leader or owner. */
   public void addRouteListener(IntConsumer listener) {
     routeListeners.add(listener);
+  }
+
+  /** See {@link RouteTable#addReplacementListener}. */
+  public void addReplacementListener(BiConsumer<Route, Route> listener) {
+    routeTable.addReplacementListener(listener);
   }
 
   public void addHandoverListener(IntConsumer listener) {

@@ -22,7 +22,9 @@ abstract class AppendAttempt implements ForwardedAppendCallback {
     /** The client can be redirected instead, so the attempt has a short timeout. */
     MIGRATION,
     /** As {@link #MIGRATION}, and the leader is asked for one of its {@link RedirectPermits}. */
-    PERMIT_REQUEST
+    PERMIT_REQUEST,
+    /** As {@link #MIGRATION}, but the forwarding continues through a further election. */
+    FAILOVER
   }
 
   final int partitionId;

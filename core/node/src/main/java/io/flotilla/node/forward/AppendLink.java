@@ -192,6 +192,13 @@ final class AppendLink {
     }
   }
 
+  /** Returns whether {@code attempt} followed a failover, and there has been a further one. */
+  private boolean isSuperseded(AppendAttempt attempt) {
+    return attempt.idempotent
+        && attempt.purpose == AppendAttempt.Purpose.FAILOVER
+        && context.findTargetNodeId(attempt.partitionId) != nodeId;
+  }
+
   /** Asks for the results of the open attempts below {@code endSequence}. */
   private void probeAttempts(long endSequence) {
     probeScheduled = false;
@@ -204,6 +211,9 @@ final class AppendLink {
               attempt.idempotent
                   && (attempt.isMigrating()
                       || context.findTargetNodeId(attempt.partitionId) != nodeId));
+    } else if (getSilenceNanos() >= PROBE_INTERVAL_NANOS
+        && openAttempts.values().stream().anyMatch(this::isSuperseded)) {
+      abandonAttempts(this::isSuperseded);
     }
     if (!openAttempts.isEmpty()) {
       sendFrame(

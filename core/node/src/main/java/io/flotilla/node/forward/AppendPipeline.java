@@ -192,7 +192,9 @@ final class AppendPipeline {
       return ageNanos >= ForwardingContext.TIMEOUT_NANOS;
     }
     long timeoutNanos =
-        append.forwarded ? context.tuning().holdTimeoutNanos() : HANDOVER_TIMEOUT_NANOS;
+        append.forwarded && owner.getPurpose() != AppendAttempt.Purpose.FAILOVER
+            ? context.tuning().holdTimeoutNanos()
+            : HANDOVER_TIMEOUT_NANOS;
     return !append.redirected && (ageNanos >= timeoutNanos || shouldRedirect());
   }
 

@@ -34,10 +34,13 @@ public final class Forwarder {
     lookups = new LookupForwarder(context);
     polls = new PollClient(context, ReadServer.start(context, resources));
     drain = new ClientDrain(context::getNanoTime);
+    Handovers handovers = Handovers.create(context.router(), context::getNanoTime);
     migration =
         new MigrationContext(
             context,
-            Handovers.create(context.router(), context::getNanoTime),
+            handovers,
+            Failovers.create(
+                context.router(), context.getNodeId(), handovers, context::getNanoTime),
             drain,
             fence,
             resources,

@@ -2,6 +2,7 @@ package io.flotilla.node.forward;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flotilla.common.log.Failover;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.MigratingClient;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The appends of one connection whose client follows the leaders. They go to the local leader.
  * After a handover of their partition, they are forwarded until the {@link RedirectSchedule} ends
- * that. Any other refusal reaches the client at once.
+ * that. Idempotent ones are also forwarded after a {@link Failover}, until their producer is due.
+ * Any other refusal reaches the client at once.
  */
 final class MigratingAppender {
   /**
@@ -124,7 +126,7 @@ final class MigratingAppender {
       var append = new LocalAppend(nextIndex++, batch, callback);
       if (pipeline != null
           || refusedAppends != null
-          || (context.router().findServingGroup(partitionId) == null && isHandedOver())) {
+          || (context.router().findServingGroup(partitionId) == null && canForward())) {
         addRefusedAppend(append);
         advanceAppends();
       } else {
@@ -136,8 +138,23 @@ final class MigratingAppender {
       }
     }
 
-    private boolean isHandedOver() {
-      return migration.handovers().findHandoverNanos(partitionId) != null;
+    private boolean canForward() {
+      return migration.handovers().findHandoverNanos(partitionId) != null || findFailover() != null;
+    }
+
+    /** Outcomes can be unknown in a failover, so only sequences keep the order. */
+    private @Nullable Failover findFailover() {
+      return idempotent ? migration.failovers().findFailover(partitionId) : null;
+    }
+
+    /** A node that is about to be switched off takes no further clients. */
+    private boolean isAwaitingFailoverTurn() {
+      Failover failover = findFailover();
+      return failover != null
+          && !migration.drain().isLeaving()
+          && !getSchedule().hasEndedForwarding(failover.timeNanos())
+          && !failover.isDue(
+              producerId, client.connectionCount().getAsInt(), context.getNanoTime());
     }
 
     private void addRefusedAppend(LocalAppend append) {
@@ -197,13 +214,15 @@ final class MigratingAppender {
 
     private boolean isDue() {
       Long handoverNanos = migration.handovers().findHandoverNanos(partitionId);
-      return handoverNanos == null || getSchedule().isDue(handoverNanos);
+      return !isAwaitingFailoverTurn()
+          && (handoverNanos == null || getSchedule().isDue(handoverNanos));
     }
 
     @Override
     public boolean shouldRedirect(int partitionId) {
       Long handoverNanos = migration.handovers().findHandoverNanos(partitionId);
-      return handoverNanos == null || getSchedule().shouldRedirect(handoverNanos);
+      return !isAwaitingFailoverTurn()
+          && (handoverNanos == null || getSchedule().shouldRedirect(handoverNanos));
     }
 
     @Override
@@ -213,6 +232,9 @@ final class MigratingAppender {
 
     @Override
     public AppendAttempt.Purpose getPurpose() {
+      if (isAwaitingFailoverTurn()) {
+        return AppendAttempt.Purpose.FAILOVER;
+      }
       Long handoverNanos = migration.handovers().findHandoverNanos(partitionId);
       return handoverNanos != null && getSchedule().needsPermit(handoverNanos)
           ? AppendAttempt.Purpose.PERMIT_REQUEST
@@ -251,7 +273,7 @@ final class MigratingAppender {
         if (held) {
           migration.fence().finishHeldAppend(partitionId);
         }
-        if (error == LogError.NOT_LEADER && isHandedOver()) {
+        if (error == LogError.NOT_LEADER && canForward()) {
           addRefusedAppend(this);
         } else {
           if (error == LogError.NONE || error == LogError.OUTCOME_UNKNOWN) {

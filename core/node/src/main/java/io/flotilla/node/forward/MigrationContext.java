@@ -4,6 +4,7 @@ package io.flotilla.node.forward;
 record MigrationContext(
     ForwardingContext forwarding,
     Handovers handovers,
+    Failovers failovers,
     ClientDrain drain,
     SwitchFence fence,
     ServerResources resources,

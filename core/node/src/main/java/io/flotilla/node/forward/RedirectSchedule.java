@@ -2,7 +2,7 @@ package io.flotilla.node.forward;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import it.unimi.dsi.fastutil.HashCommon;
+import io.flotilla.common.log.Failover;
 
 /**
  * Decides when one connection learns the new leaders: at its own point of the migration period, or
@@ -38,8 +38,7 @@ final class RedirectSchedule {
     this.migration = migration;
     this.minForwardingNanos = minForwardingNanos;
     this.followsHints = followsHints;
-    // The hash of 0 is 0, which would redirect the first producer at once.
-    phase = Math.scalb((double) (HashCommon.murmurHash3(~seed) >>> 11), -53);
+    phase = Failover.computePhase(seed);
     dueNanos = getNanoTime() - 2 * Handovers.RETENTION_NANOS;
     forwardingEndNanos = dueNanos;
     redirectNanos = dueNanos;
@@ -52,6 +51,10 @@ final class RedirectSchedule {
   /** After a failed forwarding, the client may reach the leader better by itself. */
   void endForwarding() {
     forwardingEndNanos = getNanoTime();
+  }
+
+  boolean hasEndedForwarding(long changeNanos) {
+    return forwardingEndNanos - changeNanos >= 0;
   }
 
   void recordRedirect() {
@@ -87,7 +90,7 @@ final class RedirectSchedule {
         && nowNanos - dueNanos >= LEAVING_HINT_PERIOD_NANOS) {
       endForwarding();
     }
-    if (forwardingEndNanos - handoverNanos >= 0) {
+    if (hasEndedForwarding(handoverNanos)) {
       return true;
     }
     if (nowNanos - handoverNanos < minForwardingNanos) {

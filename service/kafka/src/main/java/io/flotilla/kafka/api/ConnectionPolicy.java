@@ -174,7 +174,9 @@ public final class ConnectionPolicy implements RedirectPolicy {
         migratingService =
             backend
                 .logService()
-                .createMigratingService(new MigratingClient(clientKey, followsHints));
+                .createMigratingService(
+                    new MigratingClient(
+                        clientKey, followsHints, backend.forwardingStatus()::getConnectionCount));
       }
       return migratingService;
     }

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
 
 /** What the policies of all connections of a node share. Thread-safe. */
 public final class ForwardingStatus {
@@ -14,6 +15,7 @@ public final class ForwardingStatus {
 
   private static final int MAX_CLIENT_COUNT = 16_384;
 
+  private final IntSupplier connectionCount;
   private final Map<Integer, Long> failureNanosByLeader = new ConcurrentHashMap<>();
 
   /** The clients to which this node has named a single leader, the latest last. */
@@ -21,6 +23,14 @@ public final class ForwardingStatus {
 
   private volatile boolean stopping;
   private volatile boolean draining;
+
+  public ForwardingStatus(IntSupplier connectionCount) {
+    this.connectionCount = connectionCount;
+  }
+
+  int getConnectionCount() {
+    return connectionCount.getAsInt();
+  }
 
   public void recordStop() {
     stopping = true;

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClientConnection {
   private static final long MAX_LATENCY_NANOS = 2_000_000;
 
+  /** Nodes then forward appends for 0.5 to 2 s after a failover. */
+  private static final int CONNECTION_COUNT = 500;
+
   private final SimulatedCluster cluster;
   private final SimulatedNode target;
   private final @Nullable SimulatedProcess process;
@@ -58,7 +61,8 @@ public final class ClientConnection {
       migratingService =
           node.getLogService()
               .createMigratingService(
-                  new MigratingClient(clientKey, /* followsHints= */ clientKey % 2 == 0));
+                  new MigratingClient(
+                      clientKey, /* followsHints= */ clientKey % 2 == 0, () -> CONNECTION_COUNT));
     }
     return migratingService;
   }

@@ -1,0 +1,62 @@
+package io.flotilla.node.forward;
+
+import io.flotilla.common.log.Failover;
+import io.flotilla.common.log.Route;
+import io.flotilla.node.data.PartitionRouter;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The partitions whose group has recently changed its leader, without a handover by this node. */
+final class Failovers {
+  private final int localNodeId;
+  private final Handovers handovers;
+  private final LongSupplier clock;
+
+  /** By partition ID. Written by the node thread. */
+  private final Map<Integer, Failover> failovers = new ConcurrentHashMap<>();
+
+  /** The time from which all entries of {@link #failovers} are expired. */
+  private volatile long expiryNanos;
+
+  private Failovers(int localNodeId, Handovers handovers, LongSupplier clock) {
+    this.localNodeId = localNodeId;
+    this.handovers = handovers;
+    this.clock = clock;
+    expiryNanos = clock.getAsLong();
+  }
+
+  static Failovers create(
+      PartitionRouter router, int localNodeId, Handovers handovers, LongSupplier clock) {
+    var failovers = new Failovers(localNodeId, handovers, clock);
+    router.addReplacementListener(failovers::recordReplacement);
+    return failovers;
+  }
+
+  private void recordReplacement(Route previous, Route current) {
+    long nowNanos = clock.getAsLong();
+    if (nowNanos - expiryNanos >= 0 && !failovers.isEmpty()) {
+      failovers.clear();
+    }
+    int partitionId = current.partitionId();
+    boolean handedOver =
+        previous.leaderNodeId() == localNodeId && handovers.findHandoverNanos(partitionId) != null;
+    if (current.leaderNodeId() == localNodeId) {
+      failovers.remove(partitionId);
+    } else if (current.groupId() == previous.groupId()
+        && current.leaderNodeId() != previous.leaderNodeId()
+        && !handedOver) {
+      expiryNanos = nowNanos + Handovers.RETENTION_NANOS;
+      failovers.put(partitionId, new Failover(nowNanos));
+    }
+  }
+
+  /** Returns the failover of {@code partitionId}, if that is recent. Thread-safe. */
+  @Nullable Failover findFailover(int partitionId) {
+    Failover failover = failovers.get(partitionId);
+    return failover == null || clock.getAsLong() - failover.timeNanos() >= Handovers.RETENTION_NANOS
+        ? null
+        : failover;
+  }
+}
