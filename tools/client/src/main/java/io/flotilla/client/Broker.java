@@ -22,6 +22,7 @@ final class Broker {
   private volatile long suspectedUntilNanos = System.nanoTime();
   private volatile long reconnectNanos = System.nanoTime();
   private volatile long responseNanos = System.nanoTime() - SUSPICION_NANOS;
+  private volatile long replacementNanos = responseNanos;
   private volatile boolean refusedConnection;
 
   Broker(String host, int port) {
@@ -83,6 +84,15 @@ final class Broker {
   /** Returns the time since the latest response on any connection. */
   long getSilenceNanos() {
     return System.nanoTime() - responseNanos;
+  }
+
+  void recordReplacement() {
+    replacementNanos = System.nanoTime();
+  }
+
+  /** Returns whether the node has lost a partition to another leader since its latest response. */
+  boolean isReplaced() {
+    return replacementNanos - responseNanos > 0;
   }
 
   void recordFailure() {

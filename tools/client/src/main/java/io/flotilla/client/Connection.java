@@ -42,6 +42,9 @@ final class Connection extends ByteToMessageDecoder {
   /** Longer than a server usually holds a request for a partition that moves. */
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
+  /** Longer than a proxy waits for the successor of a failed leader. */
+  private static final long PROXY_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
+
   private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final int MAX_TIMEOUT_FACTOR = 16;
@@ -150,6 +153,10 @@ final class Connection extends ByteToMessageDecoder {
     return closed;
   }
 
+  boolean isEstablished() {
+    return !closed && channel != null && clusterQuery == null;
+  }
+
   /** The connection must not be closed. */
   void send(Request request) {
     if (pendingRequests.isEmpty()) {
@@ -191,6 +198,7 @@ final class Connection extends ByteToMessageDecoder {
   private void closeAfterFailure(String cause) {
     if (!closed) {
       broker.recordFailure();
+      metadata.recordFailure();
       close("Connection to %s failed: %s".formatted(broker, cause));
     }
   }
@@ -318,17 +326,23 @@ final class Connection extends ByteToMessageDecoder {
   /**
    * Lets a stalled request leave a silent node as soon as another leader has been elected. A node
    * that answers on other connections is forwarding the request. New connections, with their
-   * handshakes, would only delay it further.
+   * handshakes, would only delay it further. A connection that is not established forwards nothing.
    */
   private boolean checkLeaderReplaced(Request request) {
     Partition partition = request.getRoutingPartition();
     Partition.Route route = partition == null ? null : partition.getRoute();
-    if (route == null || broker.getSilenceNanos() < STALL_NANOS) {
+    if (route == null) {
       return false;
+    }
+    long silenceNanos = broker.getSilenceNanos();
+    if (silenceNanos < STALL_NANOS) {
+      return !isEstablished() && !route.leader().equals(broker);
     }
     broker.recordFailure();
     metadata.requestRefresh();
-    return !route.leader().equals(broker);
+    return request.isProxied()
+        ? broker.isReplaced() || silenceNanos >= PROXY_STALL_NANOS
+        : !route.leader().equals(broker);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.flotilla.client;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -38,6 +39,16 @@ final class ConnectionPool {
     }
     connection.connect();
     return connection;
+  }
+
+  /** Includes a connection that is not established yet. */
+  boolean hasConnection(Broker broker) {
+    Connection connection = connections.get(broker);
+    return connection != null && !connection.isClosed();
+  }
+
+  List<Connection> listEstablishedConnections() {
+    return connections.values().stream().filter(Connection::isEstablished).toList();
   }
 
   /** Callbacks must be attached at once: the response is valid only while the future completes. */

@@ -65,6 +65,7 @@ final class MetadataCache {
   private final Map<String, TopicVersion> topicVersions = new HashMap<>();
   private final Set<String> trackedTopics = new LinkedHashSet<>();
   private volatile List<Broker> listedBrokers = List.of();
+  private volatile @Nullable Long failureNanos;
   private CompletableFuture<Response> nextResponse = new CompletableFuture<>();
   private boolean refreshRunning;
   private int refreshCount;
@@ -129,6 +130,16 @@ final class MetadataCache {
     }
   }
 
+  /** Records a failed connection or an unknown outcome, at any node. */
+  void recordFailure() {
+    failureNanos = System.nanoTime();
+  }
+
+  boolean hasFailureWithin(long durationNanos) {
+    Long nanos = failureNanos;
+    return nanos != null && System.nanoTime() - nanos < durationNanos;
+  }
+
   void requestRefresh() {
     if (!refreshRequested.get()
         && refreshRequested.compareAndSet(false, true)
@@ -162,7 +173,7 @@ final class MetadataCache {
                 this::allowNextRefresh,
                 extendDelayMillis(MIN_REFRESH_INTERVAL_MILLIS),
                 TimeUnit.MILLISECONDS));
-    sendMetadataRequest(result);
+    sendMetadataRequest(selectBroker(), result);
   }
 
   private long extendDelayMillis(long delayMillis) {
@@ -174,7 +185,7 @@ final class MetadataCache {
     startRefreshIfRequested();
   }
 
-  private void sendMetadataRequest(CompletableFuture<Response> result) {
+  private void sendMetadataRequest(Broker broker, CompletableFuture<Response> result) {
     var request =
         new MetadataRequestData()
             .setAllowAutoTopicCreation(false)
@@ -182,7 +193,6 @@ final class MetadataCache {
                 trackedTopics.stream()
                     .map(topic -> new MetadataRequestData.MetadataRequestTopic().setName(topic))
                     .toList());
-    Broker broker = selectBroker();
     connections
         .sendRequest(
             broker,
@@ -200,7 +210,7 @@ final class MetadataCache {
         () -> {
           if (!result.isDone()) {
             broker.recordFailure();
-            sendMetadataRequest(result);
+            sendMetadataRequest(selectResponsiveBroker(), result);
           }
         },
         extendDelayMillis(HEDGE_DELAY_MILLIS),
@@ -215,6 +225,15 @@ final class MetadataCache {
               .formatted(bootstrapBrokers, failure.getMessage()));
     }
     return failure;
+  }
+
+  /** In the loss of a zone, each further node of the rotation can cost another hedge delay. */
+  private Broker selectResponsiveBroker() {
+    long maxSilenceNanos = TimeUnit.MILLISECONDS.toNanos(HEDGE_DELAY_MILLIS);
+    return listedBrokers.stream()
+        .filter(broker -> !broker.isSuspected() && broker.getSilenceNanos() < maxSilenceNanos)
+        .findFirst()
+        .orElseGet(this::selectBroker);
   }
 
   private Broker selectBroker() {

@@ -6,7 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A partition and its cached leader. A client has one instance per partition. Thread-safe. */
 public final class Partition {
-  record Route(Broker leader, int leaderEpoch) {}
+  /** {@code changeNanos} is when {@code leader} replaced another one, and null for the first. */
+  record Route(Broker leader, int leaderEpoch, @Nullable Long changeNanos) {
+    boolean hasChangedLeaderWithin(long durationNanos) {
+      return changeNanos != null && System.nanoTime() - changeNanos < durationNanos;
+    }
+  }
 
   private final String topic;
   private final int index;
@@ -48,10 +53,13 @@ public final class Partition {
   /** Ignores a lower epoch, because a node with stale metadata may answer after a leader hint. */
   synchronized void updateRoute(Broker leader, int leaderEpoch) {
     Route current = route;
-    if (current == null
-        || leaderEpoch > current.leaderEpoch
-        || (leaderEpoch == current.leaderEpoch && !leader.equals(current.leader))) {
-      setRoute(new Route(leader, leaderEpoch));
+    if (current == null) {
+      setRoute(new Route(leader, leaderEpoch, /* changeNanos= */ null));
+    } else if (leaderEpoch >= current.leaderEpoch && !leader.equals(current.leader)) {
+      current.leader.recordReplacement();
+      setRoute(new Route(leader, leaderEpoch, System.nanoTime()));
+    } else if (leaderEpoch > current.leaderEpoch) {
+      setRoute(new Route(leader, leaderEpoch, current.changeNanos));
     }
   }
 

@@ -46,6 +46,9 @@ final class PartitionQueue {
   private @Nullable Connection attemptConnection;
   private @Nullable Failure latestFailure;
 
+  /** Up to this leader epoch, appends use no proxy. */
+  private int redirectEpoch = -1;
+
   /** Set from a failed attempt until the window is sent again. */
   private @Nullable String failureReason;
 
@@ -106,6 +109,7 @@ final class PartitionQueue {
     if (producer.followsLeaderHints) {
       producer.metadata.updateLeader(
           partition, result.currentLeader().leaderId(), result.currentLeader().leaderEpoch());
+      recordRedirect(error, result.currentLeader().leaderEpoch());
     }
     // Behind a failed batch, any error may be a consequence of the gap in the sequence.
     failurePermanent |= !TransientException.isRetriable(error) && batch.equals(window.peekFirst());
@@ -122,6 +126,32 @@ final class PartitionQueue {
         error.name(),
         "Append to %s failed: %s".formatted(partition, TransientException.formatError(error)),
         !isDefiniteRefusal(error));
+  }
+
+  /** Decides whether the next attempt can use a proxy. {@code hintEpoch} is -1 without a hint. */
+  private void recordRedirect(Errors error, int hintEpoch) {
+    Partition.Route route = requireNonNull(attemptRoute);
+    boolean timedOut = error == Errors.REQUEST_TIMED_OUT;
+    boolean unrouted =
+        error == Errors.NOT_LEADER_OR_FOLLOWER || error == Errors.LEADER_NOT_AVAILABLE;
+    if (hintEpoch >= route.leaderEpoch()) {
+      redirectEpoch = Math.max(redirectEpoch, hintEpoch);
+    } else if (isUsingProxy() && (timedOut || unrouted) && !ProxySelector.isPropagating(route)) {
+      redirectEpoch = Math.max(redirectEpoch, route.leaderEpoch());
+    } else if (timedOut) {
+      producer.metadata.recordFailure();
+    }
+  }
+
+  /** Returns whether the latest attempts went to another node than the leader of their route. */
+  boolean isUsingProxy() {
+    return attemptRoute != null
+        && attemptConnection != null
+        && !attemptConnection.getBroker().equals(attemptRoute.leader());
+  }
+
+  private boolean isRedirectedByProxy() {
+    return isUsingProxy() && requireNonNull(attemptRoute).leaderEpoch() <= redirectEpoch;
   }
 
   void handleFailure(ProduceBatch batch, String kind, String reason, boolean possiblyStored) {
@@ -207,7 +237,7 @@ final class PartitionQueue {
     } else if (failurePermanent) {
       failWindow(reason);
       resumeSending();
-    } else if (producer.routes.hasRouteChanged(partition, attemptRoute)) {
+    } else if (isRedirectedByProxy() || producer.routes.hasRouteChanged(partition, attemptRoute)) {
       resumeSending();
     } else {
       producer.metadata.requestRefresh();
@@ -273,15 +303,14 @@ final class PartitionQueue {
     } else if (producer.routes.hasRouteChanged(partition, attemptRoute)) {
       return;
     }
-    Connection connection =
-        attemptRoute == null ? null : producer.connections.getConnection(attemptRoute.leader());
+    Connection connection = attemptRoute == null ? null : selectConnection(attemptRoute);
+    attemptConnection = connection;
     if (connection == null) {
       failureReason = "No reachable leader for " + partition;
       latestFailure = new Failure("no leader", failureReason, System.nanoTime());
       sendBatches();
       return;
     }
-    attemptConnection = connection;
     if (inFlightCount == 0) {
       for (ProduceBatch batch : window) {
         sendBatch(connection, batch);
@@ -291,6 +320,17 @@ final class PartitionQueue {
       window.add(createBatch());
       sendBatch(connection, window.getLast());
     }
+  }
+
+  private @Nullable Connection selectConnection(Partition.Route route) {
+    if (inFlightCount > 0 && isUsingProxy()) {
+      return requireNonNull(attemptConnection).isClosed() ? null : attemptConnection;
+    }
+    Connection proxy =
+        inFlightCount == 0 && producer.followsLeaderHints && route.leaderEpoch() > redirectEpoch
+            ? ProxySelector.findProxy(route, producer.connections, producer.metadata)
+            : null;
+    return proxy == null ? producer.connections.getConnection(route.leader()) : proxy;
   }
 
   private void sendBatch(Connection connection, ProduceBatch batch) {

@@ -110,6 +110,11 @@ final class ProduceBatch implements Request {
   }
 
   @Override
+  public boolean isProxied() {
+    return queue.isUsingProxy();
+  }
+
+  @Override
   public int estimateBodyBytes() {
     return ProduceEncoder.computeMaxOverheadBytes(contents) + recordBytes;
   }

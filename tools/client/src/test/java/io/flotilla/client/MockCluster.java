@@ -56,6 +56,9 @@ final class MockCluster implements AutoCloseable {
   /** These nodes are cut off from their peers, so they know only the first leader. */
   final Set<Integer> isolatedNodeIds = ConcurrentHashMap.newKeySet();
 
+  /** These nodes store appends for the partitions of other leaders. */
+  final Set<Integer> forwardingNodeIds = ConcurrentHashMap.newKeySet();
+
   private final List<MockPartition> partitions = new ArrayList<>();
   private long nextProducerId;
   private int sessionId = 1;
@@ -193,7 +196,7 @@ final class MockCluster implements AutoCloseable {
     var result = new ProduceResponseData.PartitionProduceResponse();
     if (isolatedNodeIds.contains(nodeId)) {
       result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
-    } else if (partition.leaderId != nodeId) {
+    } else if (partition.leaderId != nodeId && !forwardingNodeIds.contains(nodeId)) {
       result
           .setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code())
           .currentLeader()

@@ -1,0 +1,138 @@
+package io.flotilla.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The producer has connections to the leader of partition 0 and to the proxy, but no other. */
+final class ProxyTest extends ClientFixture {
+  private static final int PROXY_ID = 1;
+  private static final int SUCCESSOR_ID = 2;
+
+  @BeforeEach
+  void connectToProxy() {
+    openClient(options -> options.withRequestTimeout(Duration.ofHours(1)));
+    cluster.moveLeader(1, PROXY_ID);
+    var _ = appendValue(1, "connects").join();
+    cluster.forwardingNodeIds.add(PROXY_ID);
+  }
+
+  @Test
+  void usesProxyAfterKillUntilItsRedirect() throws IOException {
+    killLeader();
+    assertAppendedThrough(PROXY_ID, 0);
+    assertAppendedThrough(PROXY_ID, 1);
+
+    cluster.forwardingNodeIds.clear();
+    assertAppendedThrough(SUCCESSOR_ID, 2);
+    cluster.forwardingNodeIds.add(PROXY_ID);
+    assertAppendedThrough(SUCCESSOR_ID, 3);
+  }
+
+  @Test
+  void usesProxyAfterSilence() {
+    cluster.nodes.getFirst().frozen = true;
+    cluster.moveLeader(0, SUCCESSOR_ID);
+
+    assertAppendedThrough(PROXY_ID, 0);
+  }
+
+  @Test
+  void followsRedirectWithoutProxy() {
+    cluster.moveLeader(0, SUCCESSOR_ID);
+
+    assertAppendedThrough(SUCCESSOR_ID, 0);
+  }
+
+  @Test
+  void leavesProxyThatDoesNotLearnOfTheSuccessor() throws IOException {
+    cluster.isolatedNodeIds.add(PROXY_ID);
+    killLeader();
+
+    assertAppendedThrough(SUCCESSOR_ID, 0);
+  }
+
+  @Test
+  void leavesSilentProxy() throws IOException {
+    killLeader();
+    assertAppendedThrough(PROXY_ID, 0);
+    cluster.nodes.get(PROXY_ID).frozen = true;
+
+    assertAppendedThrough(SUCCESSOR_ID, 1);
+  }
+
+  @Test
+  void leavesUnestablishedConnectionToFormerLeaderThatAnswersOthers() {
+    Producer connected = producer;
+    producer = client.createProducer();
+    var _ = appendValue(1, "connects").join();
+    var released = new CompletableFuture<Boolean>();
+    var accepted = new CompletableFuture<Boolean>();
+    cluster.nodes.getFirst().responseListener =
+        request -> {
+          if (request instanceof MetadataRequestData query && query.topics().isEmpty()) {
+            accepted.complete(true);
+            released.join();
+          }
+        };
+    CompletableFuture<AppendResult> result = appendValue(0, "value");
+    accepted.join();
+    cluster.moveLeader(0, SUCCESSOR_ID);
+    var _ = connected.append(partitions.getFirst(), new byte[1]).join();
+
+    while (!result.isDone() && !Thread.currentThread().isInterrupted()) {
+      var _ = connected.append(partitions.get(2), new byte[1]).join();
+    }
+    released.complete(true);
+
+    assertThat(result.join()).isEqualTo(new AppendResult.Acknowledged(1));
+  }
+
+  @Test
+  void keepsOrderThroughFaultsOfProxy() throws IOException {
+    killLeader();
+    var random = new Random(1);
+    cluster.produceFaults =
+        () ->
+            random.nextInt(8) == 0
+                ? MockCluster.ProduceFault.REFUSE
+                : MockCluster.ProduceFault.NONE;
+    List<String> values = IntStream.range(0, 2_000).mapToObj(index -> "value-" + index).toList();
+    List<CompletableFuture<AppendResult>> results = new ArrayList<>();
+    for (String value : values) {
+      results.add(appendValue(0, value));
+      if (results.size() == 1_000) {
+        results.get(500).join();
+        cluster.forwardingNodeIds.clear();
+      }
+      LockSupport.parkNanos(10_000);
+    }
+
+    assertThat(results.stream().map(CompletableFuture::join))
+        .allMatch(AppendResult.Acknowledged.class::isInstance);
+    assertThat(cluster.listValues(0)).isEqualTo(values);
+  }
+
+  private void killLeader() throws IOException {
+    cluster.nodes.getFirst().close();
+    cluster.moveLeader(0, SUCCESSOR_ID);
+  }
+
+  private void assertAppendedThrough(int nodeId, long expectedOffset) {
+    client.getStallMonitor().setThreshold(Duration.ZERO);
+    assertAppendedAt(expectedOffset, "value");
+    assertThat(client.getStallMonitor().removeStalls())
+        .extracting(StallMonitor.Stalls::node)
+        .containsExactly("127.0.0.1:" + cluster.nodes.get(nodeId).getPort());
+  }
+}
