@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A node's address and recent failures, shared by all connections to it. Thread-safe. */
 final class Broker {
@@ -24,6 +25,7 @@ final class Broker {
   private volatile long responseNanos = System.nanoTime() - SUSPICION_NANOS;
   private volatile long replacementNanos = responseNanos;
   private volatile boolean refusedConnection;
+  private volatile @Nullable String zone;
 
   Broker(String host, int port) {
     this(host, port, InetAddress::getAllByName);
@@ -57,6 +59,14 @@ final class Broker {
       lookup = new HostLookup(host, resolver);
     }
     address = InetSocketAddress.createUnresolved(host, port);
+  }
+
+  @Nullable String getZone() {
+    return zone;
+  }
+
+  void setZone(@Nullable String zone) {
+    this.zone = zone;
   }
 
   CompletableFuture<InetAddress> resolveAddress() {

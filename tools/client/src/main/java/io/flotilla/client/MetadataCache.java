@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -173,7 +174,7 @@ final class MetadataCache {
                 this::allowNextRefresh,
                 extendDelayMillis(MIN_REFRESH_INTERVAL_MILLIS),
                 TimeUnit.MILLISECONDS));
-    sendMetadataRequest(selectBroker(), result);
+    sendMetadataRequest(result);
   }
 
   private long extendDelayMillis(long delayMillis) {
@@ -185,7 +186,7 @@ final class MetadataCache {
     startRefreshIfRequested();
   }
 
-  private void sendMetadataRequest(Broker broker, CompletableFuture<Response> result) {
+  private void sendMetadataRequest(CompletableFuture<Response> result) {
     var request =
         new MetadataRequestData()
             .setAllowAutoTopicCreation(false)
@@ -193,6 +194,7 @@ final class MetadataCache {
                 trackedTopics.stream()
                     .map(topic -> new MetadataRequestData.MetadataRequestTopic().setName(topic))
                     .toList());
+    Broker broker = selectBroker();
     connections
         .sendRequest(
             broker,
@@ -210,7 +212,7 @@ final class MetadataCache {
         () -> {
           if (!result.isDone()) {
             broker.recordFailure();
-            sendMetadataRequest(selectResponsiveBroker(), result);
+            sendMetadataRequest(result);
           }
         },
         extendDelayMillis(HEDGE_DELAY_MILLIS),
@@ -227,19 +229,23 @@ final class MetadataCache {
     return failure;
   }
 
-  /** In the loss of a zone, each further node of the rotation can cost another hedge delay. */
-  private Broker selectResponsiveBroker() {
-    long maxSilenceNanos = TimeUnit.MILLISECONDS.toNanos(HEDGE_DELAY_MILLIS);
-    return listedBrokers.stream()
-        .filter(broker -> !broker.isSuspected() && broker.getSilenceNanos() < maxSilenceNanos)
-        .findFirst()
-        .orElseGet(this::selectBroker);
+  /** Omits the zones of suspected nodes if it can. Each silent node would cost a hedge delay. */
+  private List<Broker> listUnsuspectedBrokers() {
+    List<Broker> brokers = listedBrokers;
+    Set<String> suspectedZones =
+        brokers.stream()
+            .filter(Broker::isSuspected)
+            .flatMap(broker -> Stream.ofNullable(broker.getZone()))
+            .collect(Collectors.toSet());
+    List<Broker> unsuspected = brokers.stream().filter(broker -> !broker.isSuspected()).toList();
+    List<Broker> preferred =
+        unsuspected.stream().filter(broker -> !suspectedZones.contains(broker.getZone())).toList();
+    return preferred.isEmpty() ? unsuspected : preferred;
   }
 
   private Broker selectBroker() {
     List<Broker> candidates =
-        listedBrokers.stream()
-            .filter(broker -> !broker.isSuspected())
+        listUnsuspectedBrokers().stream()
             .limit(ROTATION_NODE_COUNT + consecutiveRefreshCount / ROTATION_NODE_COUNT)
             .toList();
     if (candidates.isEmpty()) {
@@ -253,10 +259,10 @@ final class MetadataCache {
 
   private Map<String, Errors> applyResponse(MetadataResponseData response) {
     List<Broker> brokers = new ArrayList<>();
-    response
-        .brokers()
-        .forEach(
-            broker -> brokers.add(registerBroker(broker.nodeId(), broker.host(), broker.port())));
+    for (MetadataResponseData.MetadataResponseBroker listed : response.brokers()) {
+      brokers.add(registerBroker(listed.nodeId(), listed.host(), listed.port()));
+      brokers.getLast().setZone(listed.rack());
+    }
     // The order is stable within a client and differs between clients, which spreads their load.
     brokers.sort(Comparator.comparingInt(broker -> broker.hashCode() * hashCode()));
     listedBrokers = brokers;

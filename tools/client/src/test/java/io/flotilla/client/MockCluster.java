@@ -149,6 +149,7 @@ final class MockCluster implements AutoCloseable {
               new MetadataResponseData.MetadataResponseBroker()
                   .setNodeId(nodeId)
                   .setHost("127.0.0.1")
+                  .setRack(nodes.get(nodeId).zone)
                   .setPort(nodes.get(nodeId).getPort()));
     }
     for (var requested : request.topics()) {

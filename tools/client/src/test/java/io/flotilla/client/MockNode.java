@@ -28,6 +28,8 @@ final class MockNode implements AutoCloseable {
   /** A frozen node accepts connections and discards requests. */
   volatile boolean frozen;
 
+  volatile String zone;
+
   /** Runs outside the cluster's lock, after a request's execution and before its response. */
   volatile Consumer<ApiMessage> responseListener = _ -> {};
 

@@ -1,6 +1,7 @@
 package io.flotilla.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -121,6 +122,35 @@ final class ProxyTest extends ClientFixture {
     assertThat(results.stream().map(CompletableFuture::join))
         .allMatch(AppendResult.Acknowledged.class::isInstance);
     assertThat(cluster.listValues(0)).isEqualTo(values);
+  }
+
+  @Test
+  void asksNoOtherNodeOfTheZoneOfASilentLeader() throws IOException {
+    while (cluster.nodes.size() < 30) {
+      cluster.nodes.add(new MockNode(cluster.nodes.size(), cluster));
+    }
+    List<MockNode> others = cluster.nodes.subList(3, 30);
+    cluster.nodes.getFirst().zone = "lost";
+    others.forEach(node -> node.zone = "lost");
+    cluster.nodes.get(PROXY_ID).zone = "second";
+    cluster.nodes.get(SUCCESSOR_ID).zone = "third";
+    var _ = client.listPartitions(List.of(MockCluster.TOPIC)).join();
+    int connectionCount = others.stream().mapToInt(MockNode::getConnectionCount).sum();
+    cluster.nodes.getFirst().frozen = true;
+    cluster.moveLeader(0, SUCCESSOR_ID);
+
+    assertAppendedAt(0, "value");
+
+    // On a starved machine, the nodes of the other zones become suspected too.
+    assumeThat(getBroker(PROXY_ID).isSuspected() && getBroker(SUCCESSOR_ID).isSuspected())
+        .isFalse();
+    assertThat(others.stream().mapToInt(MockNode::getConnectionCount).sum())
+        .isEqualTo(connectionCount);
+  }
+
+  private Broker getBroker(int nodeId) {
+    return producer.metadata.registerBroker(
+        nodeId, "127.0.0.1", cluster.nodes.get(nodeId).getPort());
   }
 
   private void killLeader() throws IOException {
