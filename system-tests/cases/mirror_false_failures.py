@@ -12,7 +12,7 @@ from cases.mirrors import create_standby, mirror_once, start_mirror, try_mirror
 from harness import releases
 from harness.apache_kafka import ApacheKafka
 from harness.librdkafka import RecordingProducer, create_producer
-from harness.promise import check_promise, mark_expected_failure
+from harness.promise import check_promise
 from harness.support import poll_until, wait_until
 
 
@@ -46,7 +46,6 @@ def test_cleaned_batch_with_large_record(cluster):
     check_mirror_succeeds(cluster, create_standby(cluster, node_count=1))
 
 
-@mark_expected_failure
 def test_kafka_killed_after_deletion(cluster):
     """Kafka saves a start offset every 60 s. In a control run it is not killed."""
     cluster.initialize(1, 1)

@@ -11,11 +11,10 @@ from cases.mirrors import mirror_once, read_report, start_mirror, write_records
 from harness import releases
 from harness.apache_kafka import ApacheKafka
 from harness.librdkafka import create_producer
-from harness.promise import check_promise, mark_expected_failure, mark_slow
+from harness.promise import check_promise, mark_slow
 from harness.support import check_condition, log_event
 
 
-@mark_expected_failure
 def test_kafka_killed_after_partial_deletion(cluster):
     """DeleteRecords removes 5 of 10 records. In a control run Kafka is not killed."""
     cluster.initialize(1, 1)
@@ -35,7 +34,6 @@ def test_kafka_killed_after_partial_deletion(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_running_mirror_across_upgrade(cluster):
     """The mirror runs while its target is upgraded from 0.4. In a control it is restarted."""
     releases.select_previous_release(cluster, [1], 4)

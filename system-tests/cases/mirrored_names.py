@@ -8,8 +8,7 @@ from harness.promise import check_equal, mark_expected_failure
 from harness.support import poll_until, wait_until
 
 
-@mark_expected_failure
-def test_position_in_predecessor_of_mirrored_topic(cluster):
+def check_consumer(cluster, restarts_node):
     """A kafka-python consumer without a group is at offset 100 of the deleted topic. The mirror
     creates the successor with 150 records. In a control, `topic create` does."""
 
@@ -28,6 +27,10 @@ def test_position_in_predecessor_of_mirrored_topic(cluster):
     wait_until("the old records are consumed", lambda: poll_values("old", 100), 60)
     time.sleep(1)
     cluster.run_command("topic delete auth --yes")
+    if restarts_node:
+        cluster.stop_nodes([1])
+        cluster.start_nodes([1])
+        cluster.wait_until_healthy()
     if cluster.is_control:
         cluster.create_topic("auth")
         append_records(cluster, "new", 150, 1)
@@ -35,3 +38,12 @@ def test_position_in_predecessor_of_mirrored_topic(cluster):
         mirror_once(source, cluster)
     poll_until(lambda: poll_values("new", 150), 15)
     check_equal(count_values(values, "new"), 150)
+
+
+def test_position_in_predecessor_of_mirrored_topic(cluster):
+    check_consumer(cluster, restarts_node=False)
+
+
+@mark_expected_failure
+def test_reconnected_consumer(cluster):
+    check_consumer(cluster, restarts_node=True)

@@ -5,7 +5,7 @@ import time
 
 from cases.recreated_topics import append_records, count_values, create_consumer_without_epochs
 from harness import wire
-from harness.promise import check_equal, mark_expected_failure
+from harness.promise import check_equal
 from harness.support import check_condition, log_event, poll_until, wait_until
 
 
@@ -30,7 +30,6 @@ def test_recovery_of_recreated_topic(cluster):
     check_equal((plan["lost_offsets"], status["lost_offsets"]), ([], []))
 
 
-@mark_expected_failure
 def test_deletion_that_waits_for_recovery(cluster):
     """The owner's only voter is lost. The topic is deleted before the recovery of that group, or
     in a control after it. A consumer without a group waits at offset 100 meanwhile."""

@@ -4,8 +4,9 @@ import os
 import platform
 from unittest import mock
 
+from cases.mirrors import create_standby
 from harness import wire
-from harness.backups import create_backup, restore_backup
+from harness.backups import create_backup, get_target
 from harness.promise import check_promise, mark_expected_failure
 from harness.support import check_condition
 
@@ -24,7 +25,7 @@ def get_clock_variables(cluster, offset_seconds):
     }
 
 
-def restore_twice(cluster, clock_offsets_seconds):
+def restore_twice(cluster, clock_offsets_seconds, uses_other_cluster=False):
     """The offsets are those of the clocks of `backup`, and of the two restores."""
 
     def use_clock(index):
@@ -40,10 +41,11 @@ def restore_twice(cluster, clock_offsets_seconds):
     offsets = []
     for index in (1, 2):
         cluster.run_command("topic delete auth --yes")
+        target = create_standby(cluster, 1) if uses_other_cluster and index == 2 else cluster
         with use_clock(index):
-            restore_backup(cluster, "--topic auth")
-        cluster.run_command("partition resume --all")
-        offsets += wire.append_values(cluster, 0, [b"later"])
+            target.run_command(f"restore {get_target(cluster)} --topic auth")
+        target.run_command("partition resume --all")
+        offsets += wire.append_values(target, 0, [b"later"])
     check_promise(offsets[0] < offsets[1], "two increasing offsets", offsets)
 
 
@@ -51,6 +53,10 @@ def test_backup_with_later_clock(cluster):
     restore_twice(cluster, [300, 0, 0])
 
 
-@mark_expected_failure
 def test_second_restore_with_earlier_clock(cluster):
     restore_twice(cluster, [0, 300, 0])
+
+
+@mark_expected_failure
+def test_restore_into_other_cluster_with_earlier_clock(cluster):
+    restore_twice(cluster, [0, 300, 0], uses_other_cluster=True)

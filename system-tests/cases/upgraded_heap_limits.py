@@ -1,7 +1,7 @@
 """A cluster whose topics release 0.4 has accepted can replace a node after its upgrade."""
 
 from cases.many_topics import create_topics
-from harness.promise import check_promise, mark_expected_failure, mark_slow
+from harness.promise import check_equal, check_no_exit, check_promise, mark_slow
 from harness.releases import restart_with_current_release, select_previous_release
 from harness.support import check_condition, wait_until
 
@@ -10,7 +10,6 @@ NAME_CHARACTERS = 249
 
 
 @mark_slow
-@mark_expected_failure
 def test_replacement_after_upgrade(cluster):
     """Node 3 fails permanently. In a control run, all nodes stay on release 0.4."""
     select_previous_release(cluster, [1, 2, 3, 4], 4)
@@ -26,3 +25,6 @@ def test_replacement_after_upgrade(cluster):
     wait_until("node 3 is down", lambda: cluster.get_node_states().get(3) == "down", 30)
     result = cluster.try_command("node replace 3 --with 4 --yes")
     check_promise(result.returncode == 0, "the replacement is accepted", result.stderr[-400:])
+    cluster.wait_until_healthy()
+    check_equal(cluster.get_group(1)["voters"], [1, 2, 4])
+    check_no_exit(cluster)

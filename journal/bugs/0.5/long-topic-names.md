@@ -21,5 +21,6 @@ Both ends still hold a whole message, and the node thread encodes it.
 
 **Tests.** `OversizedFrameTest`, `HeapLimitTest.longNamesAndSettingsCountUntilTheirTopicIsDeleted`, and the cases `many_topics.list_of_long_names`, `.new_node_beside_long_names` and `.long_names_beyond_small_heap`.
 
-**After an upgrade (open).** A model-made test created 75,000 names of 249 characters with 0.4 on heaps of 256 MiB. This release then refuses `node replace`, which it estimates at 271 MiB. Leaving the text out of the check
-would let a plan exhaust the heap, so the new node needs a larger one. `upgraded_heap_limits` is expected to fail.
+**After an upgrade.** A model-made test created 75,000 names of 249 characters with 0.4 on heaps of 256 MiB. The first fix then refused `node replace`, which it estimated at 271 MiB. Leaving the text out of the check
+would let a plan exhaust a smaller heap. Now a plan or an automatic replacement may exceed a heap by the text's share, but only as far as a running node without a larger heap does. New topics stay refused.
+`upgraded_heap_limits` and `HeapLimitTest.replacementMayExceedHeapByNamesAsFarAsRunningNodesDo` show it.

@@ -18,5 +18,5 @@ source has deleted, or in a restored partition before `partition resume`. The ch
 **Copies of 0.4.** A model-made test of the fix upgraded a target that had already deleted records, and `--once` certified it. A copy that starts later than its source now counts as failed, but keeps getting
 records, because Kafka can also undo a deletion in a crash (`records_deleted_by_release_0_4`).
 
-**Open.** A model-made test showed that a mirror which keeps running through the upgrade reports such a copy as healthy: `PartitionCursor` reads the target's start offset only once. It could refresh it.
-`mirror_late_starts.running_mirror_across_upgrade` is expected to fail.
+**A running mirror.** A model-made test showed that a mirror which kept running through the upgrade reported such a copy as healthy, because `PartitionCursor` read the target's start offset only once.
+A copier now reads the bounds every 10 s, and replaces each cursor that has not caused their start (`mirror_late_starts.running_mirror_across_upgrade`). That costs one request per leader.

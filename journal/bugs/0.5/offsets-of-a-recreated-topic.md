@@ -29,8 +29,8 @@ A model-made test of the fix found five more:
 | --- | --- | --- |
 | `group recover` listed the leading gap as lost records | `OffsetSurvey` took every short gap for a loss | Fixed; `recovered_leading_gaps` |
 | `flotilla verify` failed a correct recreated topic | It accepted only the gap of a recovery | Fixed; `recreated_bench_topics`. An acknowledged append in that gap is still reported |
-| A connected consumer skips records of a mirrored successor, which 0.4 prevented | The successor has no gap, and `ServedPositions` is deleted | Open. That guess skipped records of restored topics, and missed every reconnection |
-| A deletion that waits for an empty recovery leaves no end offset | The recovered group lacks the partition, and its bound is 0 | Open. The recovery could raise the bound to its resume offset |
+| A connected consumer skips records of a mirrored successor, which 0.4 prevented | The successor has no gap, and `ServedPositions` is deleted | `ServedPositions` is back, only for a mirrored successor that is no further copy of its predecessor's source (`mirrored_names`, `RecreatedTopicTest`). A reconnection stays open: that Fetch equals one of a consumer that has read the successor, which must keep its source's offsets. Refusing the name would end the documented failback |
+| A deletion that waits for an empty recovery leaves no end offset | The recovered group lacks the partition, and its bound is 0 | Fixed. For a missing partition, a group that knows a recovery reports at least its resume offset, so the successor begins at 10^12 or later; `recovered_leading_gaps.deletion_that_waits_for_recovery` |
 | librdkafka members with `latest` skip the first records | They probably name only existing topics in JoinGroup | Open. A group could remember the deleted topics that it has read |
 
 **Cost.** End offset minus start offset no longer counts the records of such a topic, and Kafka's tools show the gap as lag until a group commits. A Java consumer continues without

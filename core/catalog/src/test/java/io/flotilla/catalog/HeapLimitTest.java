@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -110,6 +111,25 @@ class HeapLimitTest {
     cluster.getNode(3).maxHeapBytes = 2 << 20;
     cluster.runFor(Duration.ofSeconds(10));
     assertThat(cluster.listVoterNodeIds(2)).containsExactly(3, 5, 6);
+  }
+
+  /** Release 0.4 has accepted such names without counting them. */
+  @Test
+  void replacementMayExceedHeapByNamesAsFarAsRunningNodesDo() throws IOException {
+    List<String> names =
+        IntStream.range(0, 500).mapToObj(index -> "u".repeat(240) + index).toList();
+    cluster.execute(new AdminRequest.CreateTopics("a", names, 1), AdminResponse.TopicList.class);
+    List.of(1, 2, 3, 4, 5, 6).forEach(nodeId -> cluster.getNode(nodeId).maxHeapBytes = 1400 << 10);
+    int newNodeId = 7;
+    cluster.addNodes(1);
+    cluster.getNode(newNodeId).maxHeapBytes = 1399 << 10;
+    cluster.getNode(4).kill();
+    cluster.runFor(Duration.ofMinutes(16));
+    assertThat(cluster.listVoterNodeIds(2)).containsExactly(4, 5, 6);
+
+    cluster.getNode(newNodeId).maxHeapBytes = 1400 << 10;
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.listVoterNodeIds(2)).containsExactly(5, 6, 7);
   }
 
   @Test

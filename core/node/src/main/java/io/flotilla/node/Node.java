@@ -173,7 +173,11 @@ public final class Node {
             context.getDiskMonitor(),
             host,
             appends,
-            new BatchImporter(context.getScheduler(), router, context.getTuning().segmentBytes()),
+            new BatchImporter(
+                context.getScheduler(),
+                router,
+                context.getTuning().segmentBytes(),
+                context.getMessenger()::getFormatVersion),
             RecordDeleter.start(context.getMessenger(), router),
             cleaner,
             reads,

@@ -1,6 +1,7 @@
 package io.flotilla.node;
 
 import io.flotilla.common.log.BatchImport;
+import io.flotilla.common.log.ImportedBounds;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.MigratingClient;
@@ -84,6 +85,11 @@ record NodeLogService(
   @Override
   public boolean hasLocalHistory(int partitionId) {
     return reads.hasLocalHistory(partitionId);
+  }
+
+  @Override
+  public @Nullable ImportedBounds findImportedBounds(int partitionId) {
+    return importer.findImportedBounds(partitionId);
   }
 
   @Override

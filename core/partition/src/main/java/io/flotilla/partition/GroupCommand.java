@@ -2,6 +2,7 @@ package io.flotilla.partition;
 
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.log.BatchImport;
+import io.flotilla.common.log.ImportedBounds;
 import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 import java.nio.ByteBuffer;
@@ -67,19 +68,28 @@ public sealed interface GroupCommand {
       int[] partitionIds, @Since(2) boolean recordsLeaderEpoch, @Since(5) boolean recordsEndOffset)
       implements GroupCommand {}
 
-  /** In the owner: stores batches at their own offsets. Segments roll at {@code segmentBytes}. */
+  /**
+   * In the owner: stores batches at their own offsets. Segments roll at {@code segmentBytes}.
+   *
+   * @param recordsBounds whether the partitions update their {@link ImportedBounds}
+   */
   @Tag(4400)
   @Since(4)
-  record ImportBatches(int segmentBytes, List<BatchImport> imports) implements GroupCommand {}
+  record ImportBatches(int segmentBytes, List<BatchImport> imports, @Since(5) boolean recordsBounds)
+      implements GroupCommand {}
 
   /**
    * In the owner: makes importing partitions writable. They never take an import again.
    *
    * @param leavesGap whether they skip the offsets that their source can have assigned
+   * @param minOffsetsById the end offsets of deleted topics of their names, which they skip too
    */
   @Tag(4401)
   @Since(4)
-  record EndImports(List<Integer> partitionIds, @Since(5) boolean leavesGap)
+  record EndImports(
+      List<Integer> partitionIds,
+      @Since(5) boolean leavesGap,
+      @Since(5) Map<Integer, Long> minOffsetsById)
       implements GroupCommand {}
 
   /** Reserves a block of producer IDs. The time only makes later IDs tend to be higher. */

@@ -378,7 +378,8 @@ public final class GroupRecoveryState {
             /* unvalidatedEndOffset= */ null,
             /* importing= */ false,
             /* cleaningProgress= */ null,
-            /* cleanedBounds= */ null),
+            /* cleanedBounds= */ null,
+            /* importedBounds= */ null),
         target);
     if (skipsOffsets) {
       skipLostOffsets(target.partitions.get(restored.partitionId()), target.store);

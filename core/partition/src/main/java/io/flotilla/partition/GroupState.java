@@ -208,7 +208,7 @@ public final class GroupState {
           end.partitionIds().stream()
               .map(this::findPartition)
               .filter(Objects::nonNull)
-              .forEach(partition -> endImports(partition, end.leavesGap()));
+              .forEach(partition -> endImports(partition, end));
       case GroupCommand.AllocateProducerIds allocate ->
           nextProducerNumber =
               PRODUCER_ID_BLOCK_SIZE
@@ -361,14 +361,18 @@ public final class GroupState {
   }
 
   /** A recovery leaves its own gap. */
-  private void endImports(OwnedPartition partition, boolean leavesGap) {
+  private void endImports(OwnedPartition partition, GroupCommand.EndImports command) {
     boolean skipsOffsets =
-        leavesGap && partition.isImporting() && !recovery.isReadOnly(partition.getPartitionId());
+        partition.isImporting() && !recovery.isReadOnly(partition.getPartitionId());
     partition.endImports(store);
-    if (skipsOffsets) {
-      partition.skipToOffset(
-          ResumeOffsets.getRestoreOffset(partition.getEndOffset(), /* backupAgeMillis= */ 0),
-          store);
+    long nextOffset =
+        Math.max(
+            command.minOffsetsById().getOrDefault(partition.getPartitionId(), 0L),
+            command.leavesGap()
+                ? ResumeOffsets.getRestoreOffset(partition.getEndOffset(), /* backupAgeMillis= */ 0)
+                : 0);
+    if (skipsOffsets && nextOffset > partition.getEndOffset()) {
+      partition.skipToOffset(nextOffset, store);
     }
   }
 
@@ -378,7 +382,8 @@ public final class GroupState {
     for (BatchImport batchImport : command.imports()) {
       OwnedPartition partition = partitions.get(batchImport.partitionId());
       if (partition != null && acceptsImports(partition)) {
-        moveTable.undeliveredReleases.addAll(partition.importBatches(batchImport, context));
+        moveTable.undeliveredReleases.addAll(
+            partition.importBatches(batchImport, command.recordsBounds(), context));
       }
     }
   }

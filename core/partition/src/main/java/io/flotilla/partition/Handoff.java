@@ -1,5 +1,6 @@
 package io.flotilla.partition;
 
+import io.flotilla.common.log.ImportedBounds;
 import io.flotilla.schema.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,4 +31,5 @@ public record Handoff(
     @Since(2) @Nullable Long unvalidatedEndOffset,
     @Since(4) boolean importing,
     @Since(4) @Nullable CleaningProgress cleaningProgress,
-    @Since(5) CleaningStep.@Nullable PassBounds cleanedBounds) {}
+    @Since(5) CleaningStep.@Nullable PassBounds cleanedBounds,
+    @Since(5) @Nullable ImportedBounds importedBounds) {}

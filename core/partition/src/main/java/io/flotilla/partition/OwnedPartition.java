@@ -1,8 +1,11 @@
 package io.flotilla.partition;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.flotilla.common.InvariantViolationError;
 import io.flotilla.common.log.BatchImport;
 import io.flotilla.common.log.CleanedOffsets;
+import io.flotilla.common.log.ImportedBounds;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.RecordBatches;
@@ -51,7 +54,8 @@ public final class OwnedPartition {
       @Since(4) boolean importing,
       @Since(4) @Nullable CleaningProgress cleaningProgress,
       @Since(4) CleaningPass.@Nullable State cleaningPass,
-      @Since(5) CleaningStep.@Nullable PassBounds cleanedBounds) {}
+      @Since(5) CleaningStep.@Nullable PassBounds cleanedBounds,
+      @Since(5) @Nullable ImportedBounds importedBounds) {}
 
   private final PartitionEpoch ownership;
   private final long clockBaseMillis;
@@ -72,6 +76,7 @@ public final class OwnedPartition {
   private @Nullable CleaningProgress cleaningProgress;
   private @Nullable CleaningPass cleaningPass;
   private CleaningStep.@Nullable PassBounds cleanedBounds;
+  private @Nullable ImportedBounds importedBounds;
 
   /** The {@link SegmentId#branchId} of the next segment. */
   private long branchId;
@@ -99,6 +104,7 @@ public final class OwnedPartition {
     cleaningProgress = state.cleaningProgress;
     cleaningPass = state.cleaningPass == null ? null : new CleaningPass(state.cleaningPass);
     cleanedBounds = state.cleanedBounds;
+    importedBounds = state.importedBounds;
     producers = new ProducerTable(state.producers);
   }
 
@@ -125,7 +131,8 @@ public final class OwnedPartition {
             importing,
             /* cleaningProgress= */ null,
             /* cleaningPass= */ null,
-            /* cleanedBounds= */ null));
+            /* cleanedBounds= */ null,
+            /* importedBounds= */ null));
   }
 
   static OwnedPartition activate(Handoff handoff, ProducerBase base, long term, long clockMillis) {
@@ -153,7 +160,8 @@ public final class OwnedPartition {
                 handoff.importing(),
                 handoff.cleaningProgress(),
                 /* cleaningPass= */ null,
-                handoff.cleanedBounds()));
+                handoff.cleanedBounds(),
+                handoff.importedBounds()));
     partition.producers.mergeRows(handoff.producerChanges());
     return partition;
   }
@@ -204,8 +212,16 @@ public final class OwnedPartition {
     return importing;
   }
 
+  /**
+   * Returns null unless the partition is importing, and has taken an import at format version 5.
+   */
+  public @Nullable ImportedBounds findImportedBounds() {
+    return importedBounds;
+  }
+
   void endImports(SegmentStore store) {
     importing = false;
+    importedBounds = null;
     if (activeSegment != null && activeSegment.getId().isSparse()) {
       closeActiveSegment(store);
     }
@@ -584,9 +600,14 @@ public final class OwnedPartition {
    * Has no effect unless the partition ends at the import's expected offset. Returns the copies of
    * other groups that have expired entirely.
    */
-  List<Release> importBatches(BatchImport batchImport, AppendContext context) {
+  List<Release> importBatches(
+      BatchImport batchImport, boolean recordsBounds, AppendContext context) {
     if (endOffset != batchImport.expectedEndOffset()) {
       return List.of();
+    }
+    if (recordsBounds) {
+      importedBounds =
+          requireNonNullElse(importedBounds, ImportedBounds.NONE).addImport(batchImport);
     }
     if (endOffset == 0) {
       startOffset = batchImport.startOffset();
@@ -701,7 +722,8 @@ public final class OwnedPartition {
         unvalidatedEndOffset,
         importing,
         cleaningProgress == null ? null : cleaningProgress.skipNextStep(),
-        cleanedBounds);
+        cleanedBounds,
+        importedBounds);
   }
 
   /**
@@ -819,6 +841,7 @@ public final class OwnedPartition {
     CleaningProgress progress = cleaningProgress;
     CleaningPass.State pass = cleaningPass == null ? null : cleaningPass.captureState();
     CleaningStep.PassBounds bounds = cleanedBounds;
+    ImportedBounds imported = importedBounds;
     long start = startOffset;
     long end = endOffset;
     long branch = branchId;
@@ -844,7 +867,8 @@ public final class OwnedPartition {
             capturedImporting,
             progress,
             pass,
-            bounds);
+            bounds,
+            imported);
   }
 
   private static List<SegmentInfo> listSegments(List<HistoryRange> history) {

@@ -142,7 +142,12 @@ final class InMemoryNode implements ClusterClient.NodeTransport {
     return new BackupResponse.Partitions(
         List.of(
             new BackupResponse.PartitionData(
-                0, startOffset, endOffset, bytes.toByteArray(), cleanedOffsets)));
+                0,
+                startOffset,
+                endOffset,
+                bytes.toByteArray(),
+                cleanedOffsets,
+                /* importedBounds= */ null)));
   }
 
   private BatchImport.Result importBatches(BatchImport batchImport) {

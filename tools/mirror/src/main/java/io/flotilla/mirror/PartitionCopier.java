@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.flotilla.backup.ClusterClient;
 import io.flotilla.common.backup.BackupRequest;
+import io.flotilla.common.backup.BackupResponse;
 import io.flotilla.common.log.BatchImport;
 import java.io.IOException;
 import java.time.Duration;
@@ -95,6 +96,12 @@ final class PartitionCopier {
     if (startNanos - targetCheckNanos > TARGET_CHECK_INTERVAL_NANOS) {
       // An idle partition has no import that would show a loss in the target.
       cursors.keySet().retainAll(target.readEndOffsets(List.copyOf(cursors.keySet())).keySet());
+      for (BackupResponse.PartitionData bounds :
+          target.readBounds(List.copyOf(cursors.keySet())).values()) {
+        cursors.computeIfPresent(
+            bounds.partitionId(),
+            (_, cursor) -> cursor.knowsStartOffset(bounds.startOffset()) ? cursor : null);
+      }
       targetCheckNanos = startNanos;
     }
     updateCursors(assignment);

@@ -2,6 +2,7 @@ package io.flotilla.mirror;
 
 import io.flotilla.common.backup.BackupRequest;
 import io.flotilla.common.log.BatchImport;
+import io.flotilla.common.log.ImportedBounds;
 import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.RecordBatches;
 import java.io.IOException;
@@ -49,6 +50,12 @@ final class PartitionCursor {
   private long acknowledgedEndOffset = -1;
   private final boolean hasTail;
   private RecordStream.@Nullable Summary uncheckedTail;
+  private final ImportedBounds importedBounds;
+
+  /** Whether the source has records again that the target has deleted, and none to compare. */
+  private boolean lastBatchUnchecked;
+
+  private boolean lastBatchChecked;
 
   /** Whether another mirror has imported records, and has possibly skipped cleaned ones. */
   private boolean overtaken;
@@ -64,6 +71,7 @@ final class PartitionCursor {
     endOffset = logEnd.endOffset();
     uncheckedTail = logEnd.tail();
     hasTail = uncheckedTail != null;
+    importedBounds = logEnd.importedBounds();
     overtaken = endOffset > partition.getEndOffset();
   }
 
@@ -77,6 +85,11 @@ final class PartitionCursor {
 
   long getEndOffset() {
     return endOffset;
+  }
+
+  /** Returns false if something else than this cursor has deleted records of the target. */
+  boolean knowsStartOffset(long targetStartOffset) {
+    return targetStartOffset <= Math.max(startOffset, importedStartOffset);
   }
 
   /** Returns whether a fetch has succeeded. */
@@ -100,6 +113,9 @@ final class PartitionCursor {
   }
 
   private long getFetchOffset() {
+    if (lastBatchUnchecked) {
+      return importedBounds.lastBatchOffset();
+    }
     return uncheckedTail != null && readableEndOffset > uncheckedTail.offset()
         ? uncheckedTail.offset()
         : Math.max(endOffset, firstOffset);
@@ -125,6 +141,9 @@ final class PartitionCursor {
     sourceStartOffset = Math.max(0, data.logStartOffset());
     readableEndOffset = getReadableEndOffset(data);
     acknowledgedEndOffset = data.highWatermark();
+    if (lastBatchUnchecked && !checkLastBatch(data, fetchOffset)) {
+      return List.of();
+    }
     RecordStream.Summary tail = uncheckedTail;
     if (tail != null) {
       if (tail.offset() < sourceStartOffset
@@ -153,23 +172,56 @@ final class PartitionCursor {
   }
 
   /**
-   * The retention of release 0.4 has deleted records of copies, and Kafka can forget a deletion in
-   * a crash. With a last record to compare, the later ones can still be copied.
+   * Kafka can forget a deletion in a crash. The copy is then complete if the target has deleted
+   * only what the source had, and the source still has the same log. The retention of release 0.4
+   * has deleted further records. With a last record to compare, the later ones can still be copied.
    */
   private void checkStartOffset(long newSourceStartOffset) {
-    if (newSourceStartOffset < 0 || newSourceStartOffset >= startOffset) {
+    boolean startsEarlier = newSourceStartOffset >= 0 && newSourceStartOffset < startOffset;
+    long lastBatchOffset = importedBounds.lastBatchOffset();
+    if (!startsEarlier
+        || (importedBounds.startOffset() >= startOffset
+            && (hasTail || (lastBatchOffset >= 0 && lastBatchOffset < startOffset)))) {
+      lastBatchUnchecked =
+          startsEarlier && !hasTail && !lastBatchChecked && newSourceStartOffset <= lastBatchOffset;
       partition.setMissingStartCause(null);
       return;
     }
-    String cause =
-        "it starts at offset %d, below the mirrored start offset %d. If a crash has undone a deletion of records at the source, repeat the deletion"
-            .formatted(newSourceStartOffset, startOffset);
     if (!hasTail) {
-      throw createDivergence(cause + ", and start the mirror again");
+      throw createStartDivergence(newSourceStartOffset);
     }
     partition.setMissingStartCause(
         "the copy lacks records of partition %s of the source: %s. Otherwise delete the topic in the target, to copy it again"
-            .formatted(partition.getName(), cause));
+            .formatted(partition.getName(), describeEarlierStart(newSourceStartOffset)));
+  }
+
+  private String describeEarlierStart(long newSourceStartOffset) {
+    return "it starts at offset %d, below the mirrored start offset %d. If a crash has undone a deletion of records at the source, repeat the deletion"
+        .formatted(newSourceStartOffset, startOffset);
+  }
+
+  private MirrorException createStartDivergence(long newSourceStartOffset) {
+    return createDivergence(
+        describeEarlierStart(newSourceStartOffset) + ", and start the mirror again");
+  }
+
+  /** Returns false if {@code data} does not reach the offset of the last imported batch. */
+  private boolean checkLastBatch(FetchResponseData.PartitionData data, long fetchOffset) {
+    if (fetchOffset != importedBounds.lastBatchOffset()) {
+      return false;
+    }
+    BatchConverter.Result converted =
+        convertBatches(BatchConverter::convertBatches, data, fetchOffset);
+    if (converted.endOffset() == fetchOffset) {
+      return false;
+    }
+    if (converted.batches().isEmpty()
+        || !importedBounds.isLastBatch(converted.batches().getFirst())) {
+      throw createStartDivergence(sourceStartOffset);
+    }
+    lastBatchUnchecked = false;
+    lastBatchChecked = true;
+    return true;
   }
 
   private static long getReadableEndOffset(FetchResponseData.PartitionData data) {
@@ -233,7 +285,7 @@ final class PartitionCursor {
 
   /** {@code requestNanos} is the time before the latest fetch. */
   void reportProgress(long requestNanos) {
-    if (uncheckedTail == null && !(overtaken && partition.isCompacted())) {
+    if (uncheckedTail == null && !lastBatchUnchecked && !(overtaken && partition.isCompacted())) {
       partition.recordProgress(endOffset, acknowledgedEndOffset, requestNanos);
     }
   }

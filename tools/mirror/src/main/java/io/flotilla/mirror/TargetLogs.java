@@ -6,6 +6,7 @@ import io.flotilla.backup.ClusterClient;
 import io.flotilla.common.backup.BackupRequest;
 import io.flotilla.common.backup.BackupResponse;
 import io.flotilla.common.log.BatchImport;
+import io.flotilla.common.log.ImportedBounds;
 import io.flotilla.common.log.RecordBatches;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,12 +17,25 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Single attempts at the logs of the target. The caller repeats what fails. */
 record TargetLogs(ClusterClient cluster, ProblemLog problems) {
   /** The bounds of a partition, and its last record if it has any. */
-  record LogEnd(long startOffset, long endOffset, RecordStream.@Nullable Summary tail) {}
+  record LogEnd(
+      long startOffset,
+      long endOffset,
+      RecordStream.@Nullable Summary tail,
+      ImportedBounds importedBounds) {
+    LogEnd(long startOffset, long endOffset, RecordStream.@Nullable Summary tail) {
+      this(startOffset, endOffset, tail, ImportedBounds.NONE);
+    }
+
+    LogEnd withImportedBounds(@Nullable ImportedBounds bounds) {
+      return bounds == null ? this : new LogEnd(startOffset, endOffset, tail, bounds);
+    }
+  }
 
   /**
    * Passes each import that a leader has answered to {@code listener}, with the partition's end
@@ -114,7 +128,40 @@ record TargetLogs(ClusterClient cluster, ProblemLog problems) {
             logEnds.put(id, search.getLogEnd());
           }
         });
+    List<Integer> trimmedIds =
+        logEnds.entrySet().stream()
+            .filter(entry -> entry.getValue().startOffset() > 0)
+            .map(Map.Entry::getKey)
+            .toList();
+    Map<Integer, BackupResponse.PartitionData> boundsById = readBounds(trimmedIds);
+    for (int id : trimmedIds) {
+      BackupResponse.PartitionData bounds = boundsById.get(id);
+      logEnds.computeIfPresent(
+          id,
+          (_, logEnd) ->
+              bounds == null ? null : logEnd.withImportedBounds(bounds.importedBounds()));
+    }
     return logEnds;
+  }
+
+  /** Omits the partitions that are unavailable. */
+  Map<Integer, BackupResponse.PartitionData> readBounds(List<Integer> partitionIds)
+      throws IOException, InterruptedException {
+    Map<Integer, BackupResponse.PartitionData> boundsById = new HashMap<>();
+    for (List<Integer> ledIds :
+        partitionIds.stream().collect(Collectors.groupingBy(cluster::getLeaderAddress)).values()) {
+      for (List<BackupRequest.Position> positions :
+          ledIds.stream()
+              .map(BackupRequest.Position::createBoundsRead)
+              .gather(Gatherers.windowFixed(BackupRequest.MAX_PARTITION_COUNT))
+              .toList()) {
+        if (cluster.tryLeader(ledIds.getFirst(), new BackupRequest.ReadBatches(positions))
+            instanceof BackupResponse.Partitions(List<BackupResponse.PartitionData> results)) {
+          results.forEach(data -> boundsById.put(data.partitionId(), data));
+        }
+      }
+    }
+    return boundsById;
   }
 
   /** Continues the searches of one leader while any of them advances. */

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flotilla.common.backup.BackupResponse;
 import io.flotilla.common.log.BatchImport;
+import io.flotilla.common.log.ImportedBounds;
 import io.flotilla.common.log.RecordBatches;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -91,6 +93,56 @@ final class PartitionCursorTest {
     var expired = new PartitionCursor(partition, LEADER, new TargetLogs.LogEnd(7, 7, null));
     assertThatThrownBy(() -> expired.createImports(new SourceLog().addRecords(7).createResponse()))
         .hasMessageContaining("below the mirrored start offset 7");
+  }
+
+  @Test
+  void copyWithoutRecordsContinuesAfterSourceShowsLastDeletedBatch() {
+    cursor = createCursorAfterDeletion();
+    SourceLog log = new SourceLog().addRecords(5, 6).addRecords(7);
+    assertThat(cursor.createImports(log.createResponse())).isEmpty();
+    cursor.reportProgress(0);
+    assertThat(partition.getEndOffset()).isNegative();
+    assertThat(cursor.createFetch(100).fetchOffset).isEqualTo(5);
+
+    assertThat(
+            SourceLog.listRecords(cursor.createImports(log.createResponse()).getFirst().batches()))
+        .extracting(Record::offset)
+        .containsExactly(7L);
+  }
+
+  @Test
+  void copyWithoutRecordsRefusesOtherBatchAtDeletedOffsets() {
+    cursor = createCursorAfterDeletion();
+    assertRefusal(
+        new SourceLog()
+            .addBatch(Compression.NONE, TimestampType.CREATE_TIME, -1, new byte[] {99}, 5, 6)
+            .addRecords(7));
+  }
+
+  @Test
+  void earlierStartOfSourceFailsOnlyCopyThatHasDeletedMoreThanItsSource() {
+    for (long importedStartOffset : new long[] {3, 2}) {
+      var bounds = new ImportedBounds(importedStartOffset, -1, 0);
+      cursor =
+          new PartitionCursor(
+              partition, LEADER, new TargetLogs.LogEnd(3, 7, findLogEnd().tail(), bounds));
+      cursor.createImports(new SourceLog().addRecords(7).createResponse());
+      Map<String, String> failuresByName = new HashMap<>();
+      partition.addMissingStart(failuresByName);
+      assertThat(failuresByName.containsKey("auth")).isEqualTo(importedStartOffset < 3);
+    }
+  }
+
+  private PartitionCursor createCursorAfterDeletion() {
+    byte[] batch =
+        BatchConverter.convertBatches(new SourceLog().addRecords(5, 6).createResponse(), 5)
+            .batches()
+            .getFirst();
+    ImportedBounds bounds =
+        ImportedBounds.NONE
+            .addImport(new BatchImport(9, 5, 0, 7, batch))
+            .addImport(new BatchImport(9, 7, 7, 7, new byte[0]));
+    return new PartitionCursor(partition, LEADER, new TargetLogs.LogEnd(7, 7, null, bounds));
   }
 
   @Test

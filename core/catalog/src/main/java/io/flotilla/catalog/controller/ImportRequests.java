@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -140,10 +141,19 @@ record ImportRequests(ControllerContext context) {
     int groupId = partitions.getOwner(pendingIds[0]);
     List<Integer> partitionIds =
         Arrays.stream(pendingIds).filter(id -> partitions.getOwner(id) == groupId).boxed().toList();
+    // Only a promotion from a drained source keeps its offsets dense.
+    Map<Integer, Long> minOffsetsById =
+        context.state().computePredecessorEndOffsets(topic -> leavesGap || !topic.isMirrored());
+    minOffsetsById.keySet().retainAll(Set.copyOf(partitionIds));
     StepExecutor steps = context.steps();
     steps.sendToLeader(
         new GroupRequest.EndImports(
-            groupId, partitionIds, steps.getGeneration(groupId), steps.getFenceEpoch(), leavesGap),
+            groupId,
+            partitionIds,
+            steps.getGeneration(groupId),
+            steps.getFenceEpoch(),
+            leavesGap,
+            minOffsetsById),
         response -> {
           if (!(response instanceof GroupResponse.Accepted)) {
             callback.handleResponse(

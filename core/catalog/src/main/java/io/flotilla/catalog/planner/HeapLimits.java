@@ -1,5 +1,7 @@
 package io.flotilla.catalog.planner;
 
+import static java.util.Objects.requireNonNull;
+
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogNode;
 import io.flotilla.catalog.state.CatalogState;
@@ -9,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -95,25 +98,59 @@ public final class HeapLimits {
       }
     }
     List<FreeHeap> heaps = new ArrayList<>();
-    for (Map.Entry<Integer, Long> entry : computeFreeBytes(state, measurements).entrySet()) {
+    for (Map.Entry<Integer, Long> entry : estimateBytes(state, Plan.EMPTY).entrySet()) {
       int nodeId = entry.getKey();
+      long heapBytes = measurements.getMaxHeapBytes(nodeId);
+      if (heapBytes <= 0) {
+        continue;
+      }
       long partitionBytes =
           CLUSTER_PARTITION_BYTES
               + Math.round(HOSTED_PARTITION_BYTES * hostedFractions.getOrDefault(nodeId, 0.0));
       heaps.add(
           new FreeHeap(
-              nodeId, measurements.getMaxHeapBytes(nodeId), entry.getValue(), partitionBytes));
+              nodeId, heapBytes, Math.max(0, heapBytes - entry.getValue()), partitionBytes));
     }
     return new PartitionLimit(heaps, state.getTopics().getTextBytes());
   }
 
-  /** Returns the heap that is left on each node that has reported its size. */
+  /** Returns the heap that is left for replicas on each node that has reported its size. */
   static SortedMap<Integer, Long> computeFreeBytes(CatalogState state, Measurements measurements) {
     SortedMap<Integer, Long> bytesByNode = estimateBytes(state, Plan.EMPTY);
-    bytesByNode.keySet().removeIf(nodeId -> measurements.getMaxHeapBytes(nodeId) <= 0);
+    Map<Integer, Long> limitsByNode = computeLimits(state, measurements, bytesByNode);
+    bytesByNode.keySet().retainAll(limitsByNode.keySet());
     bytesByNode.replaceAll(
-        (nodeId, usedBytes) -> Math.max(0, measurements.getMaxHeapBytes(nodeId) - usedBytes));
+        (nodeId, usedBytes) -> Math.max(0, requireNonNull(limitsByNode.get(nodeId)) - usedBytes));
     return bytesByNode;
+  }
+
+  /**
+   * Returns the highest estimate that replicas may give each node that has reported its heap.
+   * Release 0.4 did not count names and settings, so running nodes can exceed their heap by that
+   * part of the estimate. A node with at least such a heap may exceed its own as far.
+   */
+  private static Map<Integer, Long> computeLimits(
+      CatalogState state, Measurements measurements, Map<Integer, Long> currentBytes) {
+    NavigableMap<Long, Long> highestBytesByHeap = new TreeMap<>();
+    currentBytes.forEach(
+        (nodeId, usedBytes) -> {
+          long heapBytes = measurements.getMaxHeapBytes(nodeId);
+          if (heapBytes > 0 && usedBytes > heapBytes && measurements.isUp(nodeId)) {
+            highestBytesByHeap.merge(heapBytes, usedBytes, Math::max);
+          }
+        });
+    long textHeapBytes = TEXT_EXPANSION_FACTOR * state.getTopics().getTextBytes();
+    Map<Integer, Long> limitsByNode = new HashMap<>();
+    for (int nodeId : currentBytes.keySet()) {
+      long heapBytes = measurements.getMaxHeapBytes(nodeId);
+      if (heapBytes > 0) {
+        long provenBytes =
+            highestBytesByHeap.headMap(heapBytes, /* inclusive= */ true).values().stream()
+                .reduce(heapBytes, Math::max);
+        limitsByNode.put(nodeId, Math.min(provenBytes, heapBytes + textHeapBytes));
+      }
+    }
+    return limitsByNode;
   }
 
   /** Returns 0 for the catalog, whose partitions and names count on every node. */
@@ -152,14 +189,15 @@ public final class HeapLimits {
   static void checkPlan(CatalogState state, Measurements measurements, Plan plan)
       throws RefusalException {
     Map<Integer, Long> currentBytes = estimateBytes(state, Plan.EMPTY);
+    Map<Integer, Long> limitsByNode = computeLimits(state, measurements, currentBytes);
     for (Map.Entry<Integer, Long> entry : estimateBytes(state, plan).entrySet()) {
       int nodeId = entry.getKey();
-      long heapBytes = measurements.getMaxHeapBytes(nodeId);
-      if (heapBytes > 0
-          && entry.getValue() > Math.max(heapBytes, currentBytes.getOrDefault(nodeId, 0L))) {
+      Long limitBytes = limitsByNode.get(nodeId);
+      if (limitBytes != null
+          && entry.getValue() > Math.max(limitBytes, currentBytes.getOrDefault(nodeId, 0L))) {
         throw new RefusalException(
             "The operation would give node %d too many groups or partitions for its heap: needed_bytes=%d heap_bytes=%d; %s"
-                .formatted(nodeId, entry.getValue(), heapBytes, REMEDY));
+                .formatted(nodeId, entry.getValue(), measurements.getMaxHeapBytes(nodeId), REMEDY));
       }
     }
   }

@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -189,9 +190,17 @@ public final class CatalogState {
     return deletedNames.containsName(name);
   }
 
-  /** Returns the first offsets, by ID, of the partitions that begin with a gap. */
+  /**
+   * Returns the first offsets, by ID, of the partitions that begin with a gap. A restore and a
+   * mirror keep their source's.
+   */
   public Map<Integer, Long> computeFirstOffsets() {
-    return deletedNames.computeFirstOffsets(topics::findTopic);
+    return computePredecessorEndOffsets(topic -> topic.importState() == null);
+  }
+
+  /** Returns by partition ID the end offset of the deleted predecessors of matching topics. */
+  public Map<Integer, Long> computePredecessorEndOffsets(Predicate<Topic> filter) {
+    return deletedNames.computeEndOffsets(topics::findTopic, filter);
   }
 
   public AccessPolicy getAccessPolicy() {

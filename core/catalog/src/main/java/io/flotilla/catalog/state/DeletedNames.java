@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,13 +60,16 @@ final class DeletedNames {
     }
   }
 
-  /** Returns the first offsets by partition ID. A restore and a mirror keep their source's. */
-  Map<Integer, Long> computeFirstOffsets(Function<String, @Nullable Topic> findTopic) {
+  /**
+   * Returns by partition ID the predecessors' end offset for the topics that match {@code filter}.
+   */
+  Map<Integer, Long> computeEndOffsets(
+      Function<String, @Nullable Topic> findTopic, Predicate<Topic> filter) {
     Map<Integer, Long> offsetsById = new TreeMap<>();
     endOffsetsByName.forEach(
         (name, endOffset) -> {
           Topic topic = findTopic.apply(name);
-          if (topic != null && topic.importState() == null) {
+          if (topic != null && filter.test(topic)) {
             Arrays.stream(topic.partitionIds()).forEach(id -> offsetsById.put(id, endOffset));
           }
         });

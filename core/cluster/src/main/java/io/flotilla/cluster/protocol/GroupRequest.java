@@ -134,7 +134,8 @@ public sealed interface GroupRequest {
       List<Integer> partitionIds,
       long generation,
       int fenceEpoch,
-      @Since(5) boolean leavesGap)
+      @Since(5) boolean leavesGap,
+      @Since(5) Map<Integer, Long> minOffsetsById)
       implements FencedRequest {}
 
   /** Answered with {@link GroupResponse.Partitions}, after a ReadIndex check. */

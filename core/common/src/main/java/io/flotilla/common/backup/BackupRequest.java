@@ -5,6 +5,7 @@ import io.flotilla.common.consumer.ConsumerGroupService;
 import io.flotilla.common.consumer.ConsumerGroupService.CommittedOffset;
 import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
 import io.flotilla.common.log.BatchImport;
+import io.flotilla.common.log.ImportedBounds;
 import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.schema.Since;
@@ -56,7 +57,21 @@ public sealed interface BackupRequest {
   record ReadBatches(List<Position> positions) implements BackupRequest {}
 
   /** A read from the batch that has {@code offset}, or from the next one. */
-  record Position(int partitionId, long offset, int maxBytes) {}
+  record Position(int partitionId, long offset, int maxBytes) {
+    private static final long IMPORTED_BOUNDS_OFFSET = -1;
+
+    /**
+     * Returns a read of the bounds with their {@link ImportedBounds}. The commands of release 0.4
+     * cannot decode those and never send it, and its nodes answer it with the bounds alone.
+     */
+    public static Position createBoundsRead(int partitionId) {
+      return new Position(partitionId, IMPORTED_BOUNDS_OFFSET, 0);
+    }
+
+    boolean readsImportedBounds() {
+      return offset == IMPORTED_BOUNDS_OFFSET;
+    }
+  }
 
   /**
    * For the leader of a partition of the offsets topic. Answered with {@link

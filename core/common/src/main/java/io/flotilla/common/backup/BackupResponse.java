@@ -6,6 +6,7 @@ import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
 import io.flotilla.common.log.BatchImport;
 import io.flotilla.common.log.CleanedOffsets;
 import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.ImportedBounds;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.schema.Since;
@@ -52,15 +53,23 @@ public sealed interface BackupResponse {
    * @param batches empty if the position is outside the bounds, or the response is full
    * @param cleanedOffsets as of a time after the read. Null below format version 5, and if all
    *     batches are as they were appended
+   * @param importedBounds null except for {@link BackupRequest.Position#createBoundsRead}
    */
   record PartitionData(
       int partitionId,
       long startOffset,
       long endOffset,
       byte[] batches,
-      @Since(5) @Nullable CleanedOffsets cleanedOffsets) {
+      @Since(5) @Nullable CleanedOffsets cleanedOffsets,
+      @Since(5) @Nullable ImportedBounds importedBounds) {
     public PartitionData(int partitionId, long startOffset, long endOffset, byte[] batches) {
-      this(partitionId, startOffset, endOffset, batches, /* cleanedOffsets= */ null);
+      this(
+          partitionId,
+          startOffset,
+          endOffset,
+          batches,
+          /* cleanedOffsets= */ null,
+          /* importedBounds= */ null);
     }
   }
 

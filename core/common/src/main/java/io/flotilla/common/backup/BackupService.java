@@ -21,9 +21,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -162,6 +164,11 @@ public record BackupService(
 
   private void readBatches(
       List<BackupRequest.Position> positions, Consumer<BackupResponse> callback) {
+    Set<Integer> importedBoundsIds =
+        positions.stream()
+            .filter(BackupRequest.Position::readsImportedBounds)
+            .map(BackupRequest.Position::partitionId)
+            .collect(Collectors.toSet());
     LogReader reader = log.openReader();
     positions.forEach(
         position ->
@@ -183,13 +190,14 @@ public record BackupService(
                           data ->
                               data.error() == LogError.NONE
                                   || data.error() == LogError.OFFSET_OUT_OF_RANGE)
-                      .flatMap(data -> Stream.ofNullable(addCleanedOffsets(data)))
+                      .flatMap(data -> Stream.ofNullable(addState(data, importedBoundsIds)))
                       .toList()));
         });
   }
 
   /** Returns null if the node has ceased to lead the partition during the read. */
-  private BackupResponse.@Nullable PartitionData addCleanedOffsets(LogReader.PartitionData data) {
+  private BackupResponse.@Nullable PartitionData addState(
+      LogReader.PartitionData data, Set<Integer> importedBoundsIds) {
     LogService.CleanerState state = log.findCleanerState(data.partitionId());
     return state == null
         ? null
@@ -198,7 +206,10 @@ public record BackupService(
             data.startOffset(),
             data.endOffset(),
             data.batches(),
-            state.offsets());
+            state.offsets(),
+            importedBoundsIds.contains(data.partitionId())
+                ? log.findImportedBounds(data.partitionId())
+                : null);
   }
 
   private void createTopics(

@@ -151,6 +151,11 @@ public interface LogService extends PartitionService {
     return new CleanerState(/* offsets= */ null);
   }
 
+  /** Returns null unless this node leads the partition, and that has such bounds. */
+  default @Nullable ImportedBounds findImportedBounds(int partitionId) {
+    return null;
+  }
+
   /** Commits valid imports in their order, and reports their results in the same order. */
   void importBatches(List<BatchImport> imports, Consumer<List<BatchImport.Result>> callback);
 

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.flotilla.common.log.BatchImport;
 import io.flotilla.common.log.BatchImport.Outcome;
 import io.flotilla.common.log.BatchImport.Result;
+import io.flotilla.common.log.ImportedBounds;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.data.PartitionRouter;
 import io.flotilla.node.data.ServingGroup;
@@ -21,9 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Commits the imports of one request in one log entry per local leader. */
-public record BatchImporter(Scheduler scheduler, PartitionRouter router, int segmentBytes) {
+public record BatchImporter(
+    Scheduler scheduler, PartitionRouter router, int segmentBytes, IntSupplier formatVersion) {
   private static final long ROOM_POLL_NANOS = MILLISECONDS.toNanos(1);
   private static final long ROOM_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
@@ -77,10 +81,19 @@ public record BatchImporter(Scheduler scheduler, PartitionRouter router, int seg
                 }));
   }
 
+  /** See {@link io.flotilla.common.log.LogService#findImportedBounds}. */
+  public @Nullable ImportedBounds findImportedBounds(int partitionId) {
+    ServingGroup group = router.findServingGroup(partitionId);
+    OwnedPartition partition = group == null ? null : group.getState().findPartition(partitionId);
+    return partition == null ? null : partition.findImportedBounds();
+  }
+
   private void proposeImports(
       Replica replica, List<BatchImport> imports, long deadlineNanos, Consumer<Boolean> callback) {
     if (replica.hasRoomForAppends()) {
-      replica.propose(new GroupCommand.ImportBatches(segmentBytes, imports).encode(), callback);
+      boolean recordsBounds = formatVersion.getAsInt() >= ImportedBounds.MIN_FORMAT_VERSION;
+      replica.propose(
+          new GroupCommand.ImportBatches(segmentBytes, imports, recordsBounds).encode(), callback);
     } else if (replica.isLeading() && deadlineNanos - scheduler.getNanoTime() > 0) {
       scheduler.schedule(
           ROOM_POLL_NANOS, () -> proposeImports(replica, imports, deadlineNanos, callback));

@@ -6,6 +6,7 @@ import io.flotilla.cluster.RouteTable;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.Recovery;
+import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.node.append.ProducerLimiter;
@@ -113,7 +114,8 @@ public final class DataRequestHandler {
       case GroupRequest.EndImports end ->
           commitCommand(
               group,
-              new GroupCommand.EndImports(end.partitionIds(), end.leavesGap()),
+              new GroupCommand.EndImports(
+                  end.partitionIds(), end.leavesGap(), end.minOffsetsById()),
               () ->
                   end.partitionIds().stream()
                           .allMatch(id -> group.getState().findPartition(id) != null)
@@ -183,7 +185,7 @@ public final class DataRequestHandler {
     } else if (!importingIds.isEmpty()) {
       commitCommand(
           group,
-          new GroupCommand.EndImports(importingIds, /* leavesGap= */ false),
+          new GroupCommand.EndImports(importingIds, /* leavesGap= */ false, Map.of()),
           GroupResponse.Accepted::new,
           response -> {
             if (response instanceof GroupResponse.Accepted) {
@@ -411,11 +413,19 @@ public final class DataRequestHandler {
   private static GroupResponse describeDeletion(
       GroupState state, Map<Integer, @Nullable OwnedPartition> partitionsById) {
     Map<Integer, Long> endOffsetsById = new TreeMap<>();
+    // A missing partition was deleted by an earlier request, or was lost in a recovery.
+    int fenceEpoch = state.getRecovery().getFenceEpoch();
+    long maxMissingEndOffset =
+        Math.max(
+            state.getMaxDeletedEndOffset(),
+            fenceEpoch == 0
+                ? 0
+                : ResumeOffsets.getResumeOffset(fenceEpoch, /* knownEndOffset= */ 0));
     partitionsById.forEach(
         (id, partition) ->
             endOffsetsById.put(
-                id, partition == null ? state.getMaxDeletedEndOffset() : partition.getEndOffset()));
-    return state.getFirstLeaderEpoch() == 0
+                id, partition == null ? maxMissingEndOffset : partition.getEndOffset()));
+    return state.getFirstLeaderEpoch() == 0 && endOffsetsById.isEmpty()
         ? new GroupResponse.Accepted()
         : new GroupResponse.Deleted(state.getFirstLeaderEpoch(), endOffsetsById);
   }

@@ -15,6 +15,7 @@ import io.flotilla.mirror.Mirror;
 import io.flotilla.mirror.MirrorException;
 import io.flotilla.mirror.MirrorReport;
 import io.flotilla.mirror.SourceCluster;
+import io.flotilla.mirror.TopicCoverage;
 import io.flotilla.server.transport.HostAndPort;
 import java.io.IOException;
 import java.io.StringReader;
@@ -178,8 +179,9 @@ public final class MirrorCommand implements Callable<Integer> {
         EnvelopeClient client = admin.createEnvelopeClient()) {
       SourceCluster source = createSource(addresses, config, /* strict= */ true);
       ClusterClient target = createTarget(admin, client);
+      List<Topic> topics = target.readCatalog().topics();
       List<String> mirroredNames =
-          target.readCatalog().topics().stream()
+          topics.stream()
               .filter(Topic::isMirrored)
               .map(Topic::name)
               .filter(name -> names.isEmpty() || names.contains(name))
@@ -194,6 +196,11 @@ public final class MirrorCommand implements Callable<Integer> {
                 MirrorCommand::printWarning);
         mirror.runMirror(report -> progress.showStatus(formatLag(report)));
         mirror.checkSourceIsDrained();
+      }
+      // The catalog refuses a cluster without any copy, and names the likelier mistake.
+      if (names.isEmpty()
+          && topics.stream().anyMatch(topic -> topic.isMirrored() || topic.isPromoted())) {
+        TopicCoverage.checkAllTopicsAreMirrored(source, topics);
       }
       return mirroredNames;
     } catch (MirrorException e) {
