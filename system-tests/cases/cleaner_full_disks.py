@@ -80,14 +80,11 @@ def test_full_disks_of_superseded_records(cluster):
     wait_until("the disks are full", lambda: cluster.count_problems("disk_full") >= 2, 20)
     log_event(f"{record_count=} free_mb={[disk.get_free_mb() for disk in disks]}")
     has_resumed = poll_until(
-        lambda: min(disk.get_free_mb() for disk in disks) > 50 and append_values(cluster, [0], 5),
+        lambda: min(disk.get_free_mb() for disk in disks) > 100 and append_values(cluster, [0], 5),
         180,
     )
     actual = f"pass_count={count_passes(cluster)} problems={cluster.list_problems()[:1]}"
-    check_promise(has_resumed, "free space and appends within 180 s", actual)
-    # Once the disks have space, the next periodic checkpoint deletes the other replaced segments.
-    is_freed = poll_until(lambda: min(disk.get_free_mb() for disk in disks) > 100, 180, 1)
-    check_promise(is_freed, "over 100 MB of free space", [disk.get_free_mb() for disk in disks])
+    check_promise(has_resumed, "over 100 MB of free space and appends within 180 s", actual)
     if not cluster.is_control:
         messages = read_partitions(cluster, "auth", [0], 30)
         offsets = {message.key(): message.offset() for message in messages if not message.error()}

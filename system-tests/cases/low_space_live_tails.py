@@ -4,14 +4,14 @@ import time
 
 from cases.cleaner_full_disks import append_values, count_passes
 from harness.file_systems import LoopFileSystem
-from harness.promise import check_promise, mark_expected_failure, mark_slow
+from harness.librdkafka import read_partitions
+from harness.promise import check_equal, check_promise, mark_slow
 from harness.support import check_condition, poll_until, wait_until
 
 RECORD_COUNT = 2400
 
 
 @mark_slow
-@mark_expected_failure
 def test_superseded_segments_before_live_segment(cluster):
     """The last segment of 240 MB has all 30 MB of latest values, or 1 MB in a control run."""
     key_count = 10 if cluster.is_control else 300
@@ -38,3 +38,6 @@ def test_superseded_segments_before_live_segment(cluster):
         f" problems={cluster.list_problems()}"
     )
     check_promise(is_freed, "over 50 MB of free space within 50 s", actual)
+    messages = read_partitions(cluster, "auth", [0], 30)
+    offsets = {message.key(): message.offset() for message in messages if not message.error()}
+    check_equal(sorted(offsets.values()), list(range(RECORD_COUNT - key_count, RECORD_COUNT)))

@@ -86,4 +86,5 @@
 - [`backup --follow` waited for every retired node in turn](backup-waits-for-retired-nodes.md)
 - [The client library still fails valid records under a low message limit (open)](library-under-message-limit.md)
 - [A promotion omits a new topic, or repeats its source's gap (open)](remaining-gaps-of-promotions.md)
+- [A coordinator with a smaller heap than its predecessor exhausted it](coordinator-with-smaller-heap.md)
 - [A second restore with an earlier clock reused the offsets of the first](second-restore-with-earlier-clock.md)

@@ -24,5 +24,9 @@ Their successors are then committed on a majority without it, and only the loss 
 **Tests.** The cases of `cleaner_full_disks`, and in `CompactionScenarioTest`: `fullDisksAreCleanedWhateverTheDirtyRatio`, `passThatFreesNoSpaceOnFullDisksIsReportedUntilItFinishes`, `rebuiltNodeDeletesReplacedSegmentsToMakeRoom`
 and `fullVoterKeepsReplacedSegmentsWhileItsReserveHasRoom`.
 
-**Open.** In a model-made test, three segments without a live record preceded one that kept 30 MB, and the pass freed nothing. They share that segment's output, and `LowSpaceSelection` drops them all when it exceeds an eighth of the reserve.
-`low_space_live_tails` is expected to fail.
+**Segments without a live record.** In a model-made test, three of them preceded one that kept 30 MB, and the pass freed nothing. They shared that segment's output, and `LowSpaceSelection` dropped them all when it exceeded an eighth of the reserve.
+The last of them now keeps its first batch as it is, which gives the run an output of its own. That cleans less than an ordinary pass, which follows, so it needs no new rule for tombstones. An empty output would have needed a new step in the log.
+`low_space_live_tails` shows it, and checks the latest values.
+
+**Space that came two minutes late.** The first replacement ended the full state, and with it the frequent checkpoints, so the other replaced segments stayed until the next regular one. The case of full disks had been given 180 s more for that.
+Checkpoints now stay frequent for one interval after a disk was full, and the case has its single bound again.

@@ -7,6 +7,6 @@ A rebuild on the same node, and the further voters of a recovery, are not limite
 
 **Cost.** In a cluster at its heap limit, a group stays under-replicated until a node is added or a heap is raised, although the estimate is about twice the measured use.
 
-**Still open.** A coordinator with a smaller heap than its predecessor loads all offsets that the predecessor has stored, up to 16 MiB per partition of their topic.
+[A coordinator](coordinator-with-smaller-heap.md) had the same mistake.
 
 **Test.** `HeapLimitTest.automaticReplacementWaitsForNodeWithEnoughHeap`.

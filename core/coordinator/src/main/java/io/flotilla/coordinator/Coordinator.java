@@ -36,6 +36,7 @@ public final class Coordinator implements ConsumerGroupService {
   private static final int NEARLY_FULL_PERCENT = 75;
 
   private final CoordinatorContext context;
+  private final CoordinatorMemory memory;
   private final GroupListing listing;
   private final List<Runnable> creationWaiters = new ArrayList<>();
 
@@ -44,6 +45,7 @@ public final class Coordinator implements ConsumerGroupService {
 
   private Coordinator(CoordinatorContext context) {
     this.context = context;
+    memory = new CoordinatorMemory(context.limits().maxNodeBytes());
     listing = new GroupListing(context, this::getPartitions);
   }
 
@@ -58,9 +60,7 @@ public final class Coordinator implements ConsumerGroupService {
     return coordinator;
   }
 
-  /**
-   * Returns the used percentage of each loaded partition that is near its limit, by partition ID.
-   */
+  /** Returns the used percentage of each partition that is near its limit, by partition ID. */
   public Map<Integer, Integer> findNearlyFullPartitions() {
     Map<Integer, Integer> usedPercents = new TreeMap<>();
     for (PartitionCoordinator partition : partitions) {
@@ -283,7 +283,7 @@ public final class Coordinator implements ConsumerGroupService {
       if (topic != null) {
         partitions =
             Arrays.stream(topic.partitionIds())
-                .mapToObj(partitionId -> new PartitionCoordinator(context, partitionId))
+                .mapToObj(partitionId -> new PartitionCoordinator(context, memory, partitionId))
                 .toList();
       }
     }

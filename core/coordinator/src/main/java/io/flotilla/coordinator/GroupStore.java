@@ -27,6 +27,7 @@ final class GroupStore {
   private static final long NOT_COMPACTING = -1;
 
   private final CoordinatorContext context;
+  private final CoordinatorMemory memory;
   private final int partitionId;
   private final GroupTable table;
   private final int leaderEpoch;
@@ -54,11 +55,13 @@ final class GroupStore {
 
   GroupStore(
       CoordinatorContext context,
+      CoordinatorMemory memory,
       int partitionId,
       LogLoader.LoadedLog log,
       long unresolvedOffset,
       Runnable onClose) {
     this.context = context;
+    this.memory = memory;
     this.partitionId = partitionId;
     this.unresolvedOffset = unresolvedOffset;
     this.onClose = onClose;
@@ -82,7 +85,9 @@ final class GroupStore {
 
   /** Returns whether the state may grow by {@code growthBytes}. It may always shrink. */
   boolean hasRoom(long growthBytes) {
-    return growthBytes <= 0 || getMemoryBytes() + growthBytes <= context.limits().maxStateBytes();
+    return growthBytes <= 0
+        || (getMemoryBytes() + growthBytes <= context.limits().maxStateBytes()
+            && growthBytes <= memory.getFreeBytes());
   }
 
   int getUsedPercent() {
@@ -130,6 +135,7 @@ final class GroupStore {
   void close() {
     if (!closed) {
       closed = true;
+      memory.releaseTable(table);
       onClose.run();
       queuedWaiters.forEach(waiter -> waiter.accept(false));
     }

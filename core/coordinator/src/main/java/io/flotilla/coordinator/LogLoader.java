@@ -8,7 +8,6 @@ import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.RecordBatches;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Replays a partition of the offsets topic that this node leads. */
@@ -18,24 +17,37 @@ final class LogLoader {
 
   private static final long READ_WAIT_NANOS = MILLISECONDS.toNanos(100);
 
+  sealed interface Result {}
+
   /** The state at {@code endOffset}, which was replayed from {@code logBytes} of batches. */
-  record LoadedLog(GroupTable table, int leaderEpoch, long endOffset, long logBytes) {}
+  record LoadedLog(GroupTable table, int leaderEpoch, long endOffset, long logBytes)
+      implements Result {}
+
+  /** This node cannot read the partition now. */
+  record Unavailable() implements Result {}
+
+  /** The node's memory has no room for the {@code minBytes} that a part of the log takes. */
+  record TooLarge(int leaderEpoch, long minBytes) implements Result {}
 
   private final CoordinatorContext context;
+  private final CoordinatorMemory memory;
   private final int partitionId;
   private final int leaderEpoch;
   private final long endOffset;
-  private final Consumer<Optional<LoadedLog>> callback;
+  private final Consumer<Result> callback;
   private final LogReader reader;
-  private final GroupTable table = new GroupTable();
+  private final GroupTable table;
   private long nextOffset;
   private long logBytes;
 
   private LogLoader(
       CoordinatorContext context,
+      CoordinatorMemory memory,
       int partitionId,
       LogService.Offsets bounds,
-      Consumer<Optional<LoadedLog>> callback) {
+      Consumer<Result> callback) {
+    this.memory = memory;
+    table = memory.createTable();
     this.context = context;
     this.partitionId = partitionId;
     this.callback = callback;
@@ -45,9 +57,12 @@ final class LogLoader {
     reader = context.logService().openReader();
   }
 
-  /** Passes no result to {@code callback} if this node cannot read the partition now. */
+  /** The table of a {@link LoadedLog} counts in {@code memory} until the caller releases it. */
   static void loadLog(
-      CoordinatorContext context, int partitionId, Consumer<Optional<LoadedLog>> callback) {
+      CoordinatorContext context,
+      CoordinatorMemory memory,
+      int partitionId,
+      Consumer<Result> callback) {
     context
         .logService()
         .getOffsets(
@@ -55,9 +70,9 @@ final class LogLoader {
             LogService.ANY_LEADER_EPOCH,
             bounds -> {
               if (bounds.error() == LogError.NONE) {
-                new LogLoader(context, partitionId, bounds, callback).readBatches();
+                new LogLoader(context, memory, partitionId, bounds, callback).readBatches();
               } else {
-                callback.accept(Optional.empty());
+                callback.accept(new Unavailable());
               }
             });
   }
@@ -65,7 +80,7 @@ final class LogLoader {
   private void readBatches() {
     if (nextOffset >= endOffset) {
       reader.close();
-      callback.accept(Optional.of(new LoadedLog(table, leaderEpoch, nextOffset, logBytes)));
+      callback.accept(new LoadedLog(table, leaderEpoch, nextOffset, logBytes));
       return;
     }
     reader.setPosition(partitionId, nextOffset, READ_BYTES, leaderEpoch);
@@ -78,8 +93,7 @@ final class LogLoader {
 
   private void applyBatches(List<LogReader.PartitionData> results) {
     if (results.isEmpty() || results.getFirst().error() != LogError.NONE) {
-      reader.close();
-      callback.accept(Optional.empty());
+      abortLoad(new Unavailable());
       return;
     }
     byte[] batches = results.getFirst().batches();
@@ -95,6 +109,16 @@ final class LogLoader {
       nextOffset = RecordBatches.getEndOffset(batches, position);
     }
     logBytes += batches.length;
-    readBatches();
+    if (memory.getFreeBytes() < 0) {
+      abortLoad(new TooLarge(leaderEpoch, table.getMemoryBytes()));
+    } else {
+      readBatches();
+    }
+  }
+
+  private void abortLoad(Result result) {
+    reader.close();
+    memory.releaseTable(table);
+    callback.accept(result);
   }
 }

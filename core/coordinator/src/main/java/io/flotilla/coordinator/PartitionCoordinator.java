@@ -9,7 +9,6 @@ import io.flotilla.common.log.Topic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +31,14 @@ final class PartitionCoordinator {
       GroupStore store, MemberRequests members, OffsetRequests offsets, GroupExpiry expiry) {}
 
   private final CoordinatorContext context;
+  private final CoordinatorMemory memory;
   private final int partitionId;
 
   /** The requests that wait for the running load. They run after it, whatever its outcome. */
   private final List<Runnable> loadWaiters = new ArrayList<>();
 
   private @Nullable LoadedPartition loaded;
+  private LogLoader.@Nullable TooLarge lastRefusal;
   private boolean loading;
   private long lastLoadNanos;
   private long lastExpiryNanos;
@@ -52,8 +53,9 @@ final class PartitionCoordinator {
   /** The topics at the latest search for offsets of deleted ones. */
   private Map<String, Topic> checkedTopics = Map.of();
 
-  PartitionCoordinator(CoordinatorContext context, int partitionId) {
+  PartitionCoordinator(CoordinatorContext context, CoordinatorMemory memory, int partitionId) {
     this.context = context;
+    this.memory = memory;
     this.partitionId = partitionId;
     lastExpiryNanos = context.scheduler().getNanoTime();
     lastLoadNanos = lastExpiryNanos - LOAD_RETRY_NANOS;
@@ -112,7 +114,7 @@ final class PartitionCoordinator {
                   partition.store.confirmState(
                       confirmed -> callback.accept(confirmed ? result : refusal)));
         };
-    if (loaded == null) {
+    if (loaded == null && !isLoadRefused()) {
       loadWaiters.add(request);
       startLoad();
     } else {
@@ -126,7 +128,7 @@ final class PartitionCoordinator {
     long nowNanos = context.scheduler().getNanoTime();
     LoadedPartition partition = loaded;
     if (partition == null) {
-      if (isRoutedHere() && nowNanos - lastLoadNanos >= LOAD_RETRY_NANOS) {
+      if (isRoutedHere() && !isLoadRefused() && nowNanos - lastLoadNanos >= LOAD_RETRY_NANOS) {
         startLoad();
       }
       return;
@@ -140,9 +142,29 @@ final class PartitionCoordinator {
     removeUnusedState(partition, nowNanos);
   }
 
-  /** Returns the share of the memory limit that the groups use, or 0 if they are not loaded. */
+  /**
+   * Returns the share of the memory limit that the groups use, or 0 if they are not loaded. It
+   * exceeds 100 if the node has no memory for them.
+   */
   int getUsedPercent() {
-    return loaded == null ? 0 : loaded.store.getUsedPercent();
+    if (loaded != null) {
+      return loaded.store.getUsedPercent();
+    }
+    return lastRefusal != null && isRoutedHere()
+        ? Math.clamp(
+            100 * lastRefusal.minBytes() / context.limits().maxStateBytes(), 101, Integer.MAX_VALUE)
+        : 0;
+  }
+
+  /** The log changes only under another leader, so a further load needs that, or more memory. */
+  private boolean isLoadRefused() {
+    if (lastRefusal == null) {
+      return false;
+    }
+    Route route = findRoute();
+    return route != null
+        && route.leaderEpoch() <= lastRefusal.leaderEpoch()
+        && memory.getFreeBytes() < lastRefusal.minBytes();
   }
 
   int getPartitionId() {
@@ -171,19 +193,21 @@ final class PartitionCoordinator {
   private void startLoad() {
     if (!loading) {
       loading = true;
-      LogLoader.loadLog(context, partitionId, this::finishLoad);
+      LogLoader.loadLog(context, memory, partitionId, this::finishLoad);
     }
   }
 
-  private void finishLoad(Optional<LogLoader.LoadedLog> log) {
+  private void finishLoad(LogLoader.Result result) {
     loading = false;
     lastLoadNanos = context.scheduler().getNanoTime();
-    if (log.isPresent()) {
-      if (log.get().leaderEpoch() != unresolvedLeaderEpoch) {
+    lastRefusal = result instanceof LogLoader.TooLarge refusal ? refusal : null;
+    if (result instanceof LogLoader.LoadedLog log) {
+      if (log.leaderEpoch() != unresolvedLeaderEpoch) {
         unresolvedOffset = NO_OFFSET;
       }
       var store =
-          new GroupStore(context, partitionId, log.get(), unresolvedOffset, this::unloadPartition);
+          new GroupStore(
+              context, memory, partitionId, log, unresolvedOffset, this::unloadPartition);
       var members = new MemberRequests(context, store);
       loaded =
           new LoadedPartition(

@@ -39,6 +39,7 @@ final class IncompleteGroupTest {
     var store =
         new GroupStore(
             context,
+            new CoordinatorMemory(Long.MAX_VALUE),
             0,
             new LogLoader.LoadedLog(table, 0, 0, 0),
             /* unresolvedOffset= */ -1,

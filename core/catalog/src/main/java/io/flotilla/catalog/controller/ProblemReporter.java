@@ -304,7 +304,7 @@ final class ProblemReporter {
     if (!usedPercents.isEmpty()) {
       problems.addProblem(
           AdminResponse.ProblemKind.CONSUMER_GROUP_LIMIT,
-          "Consumer groups are near their memory limit: used_percent=%d. At 100, new offsets and members are refused. Delete the groups that are not needed"
+          "Consumer groups are near their memory limit: used_percent=%d. At 100, new offsets and members are refused. Above that, a coordinator whose heap is too small for them does not serve them. Delete the groups that are not needed, and give all nodes the largest heap"
               .formatted(Collections.max(usedPercents.values())),
           usedPercents::containsKey,
           "kafka-consumer-groups.sh --bootstrap-server HOST:PORT --list --state Empty");

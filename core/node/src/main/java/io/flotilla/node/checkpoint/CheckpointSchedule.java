@@ -26,6 +26,7 @@ final class CheckpointSchedule {
   private long roundStartNanos;
   private long roundStartPosition;
   private long releasedPosition;
+  private long speedupEndNanos;
 
   /** Random, so that the members of a group, whose WALs grow alike, do not sync together. */
   private double intervalFraction;
@@ -42,6 +43,7 @@ final class CheckpointSchedule {
     this.diskMonitor = diskMonitor;
     intervalBytes = tuning.checkpointWalBytes();
     roundStartNanos = scheduler.getNanoTime();
+    speedupEndNanos = roundStartNanos;
     // The recovered WAL counts toward the first checkpoint, or restarts could postpone it forever.
     roundStartPosition = -recoveredWalBytes;
     intervalFraction = random.nextDouble(0.3, 1);
@@ -73,10 +75,18 @@ final class CheckpointSchedule {
     return position - roundStartPosition;
   }
 
-  /** On a full disk, deletions must take effect soon. */
+  /**
+   * On a full disk, deletions must take effect soon. So must those of the following interval,
+   * because the first one can free just enough for appends to resume.
+   */
   boolean hasIntervalElapsed() {
-    return scheduler.getNanoTime() - roundStartNanos
-        >= tuning.checkpointIntervalNanos() / (diskMonitor.isDiskFull() ? FULL_DISK_SPEEDUP : 1);
+    long nowNanos = scheduler.getNanoTime();
+    if (diskMonitor.isDiskFull()) {
+      speedupEndNanos = nowNanos + tuning.checkpointIntervalNanos();
+    }
+    return nowNanos - roundStartNanos
+        >= tuning.checkpointIntervalNanos()
+            / (speedupEndNanos - nowNanos > 0 ? FULL_DISK_SPEEDUP : 1);
   }
 
   /** Returns whether the running round does not keep up with the WAL, and must stop pausing. */

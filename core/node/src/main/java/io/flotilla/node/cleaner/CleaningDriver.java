@@ -76,6 +76,7 @@ final class CleaningDriver {
   private final long startNanos;
 
   private List<SegmentInfo> inputs = List.of();
+  private Set<SegmentInfo> batchKeepingInputs = Set.of();
   private int inputIndex;
 
   /** The end of the last segment with a mapped key or below the clean end. */
@@ -156,6 +157,7 @@ final class CleaningDriver {
   private void measureInput(LowSpaceSelection selection, long offset, long keptBytes) {
     if (inputIndex == inputs.size()) {
       inputs = selection.listInputs();
+      batchKeepingInputs = selection.getBatchKeepingInputs();
       inputIndex = 0;
       beginInput();
       return;
@@ -170,10 +172,11 @@ final class CleaningDriver {
       filterBatches(
           Math.max(offset, input.id().baseOffset()),
           () -> measureInput(selection, offset, keptBytes),
-          (result, nextOffset) ->
-              pause(
-                  0,
-                  () -> measureInput(selection, nextOffset, keptBytes + result.batches().length)));
+          (result, nextOffset) -> {
+            selection.recordRead(result);
+            pause(
+                0, () -> measureInput(selection, nextOffset, keptBytes + result.batches().length));
+          });
     }
   }
 
@@ -228,7 +231,13 @@ final class CleaningDriver {
   }
 
   private void writeOutput(RecordFilter.Result result, long nextOffset) {
-    int sizeBytes = result.batches().length;
+    byte[] batches =
+        outputBytes == 0
+                && result.batches().length == 0
+                && batchKeepingInputs.contains(inputs.get(inputIndex))
+            ? result.firstInputBatch()
+            : result.batches();
+    int sizeBytes = batches.length;
     if (outputId == null && result.removed()) {
       SegmentInfo input = inputs.get(inputIndex);
       beginOutput(input);
@@ -238,7 +247,7 @@ final class CleaningDriver {
     } else {
       outputBytes += sizeBytes;
       writtenBytes += sizeBytes;
-      writeBatches(outputId, result.batches(), 0, () -> filterInput(nextOffset));
+      writeBatches(outputId, batches, 0, () -> filterInput(nextOffset));
     }
   }
 

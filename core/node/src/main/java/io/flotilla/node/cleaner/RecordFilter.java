@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordFilter {
   /** The kept records of a read, in at most twice its size, and whether it had any other. */
-  record Result(byte[] batches, boolean removed) {}
+  record Result(byte[] batches, boolean removed, byte[] firstInputBatch) {}
 
   private final RecordCompressor compressor;
   private final KeyMap keys;
@@ -80,7 +80,8 @@ final class RecordFilter {
   Result filterBatches(byte[] batches, long startOffset, long lastOffset) throws IOException {
     var output = new ByteArrayOutputStream();
     boolean removed = false;
-    for (byte[] batch : splitBatches(batches)) {
+    List<byte[]> inputBatches = splitBatches(batches);
+    for (byte[] batch : inputBatches) {
       BitSet keptIndexes = selectRecords(batch, startOffset, lastOffset);
       boolean changed = keptIndexes.cardinality() < RecordBatches.getRecordCount(batch, 0);
       byte[] kept = changed ? BatchRewriter.rewriteBatch(batch, compressor, keptIndexes) : batch;
@@ -92,7 +93,10 @@ final class RecordFilter {
         removed |= changed;
       }
     }
-    return new Result(output.toByteArray(), removed);
+    return new Result(
+        output.toByteArray(),
+        removed,
+        inputBatches.isEmpty() ? new byte[0] : inputBatches.getFirst());
   }
 
   private BitSet selectRecords(byte[] batch, long startOffset, long lastOffset) throws IOException {
