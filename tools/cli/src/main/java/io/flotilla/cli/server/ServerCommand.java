@@ -60,8 +60,9 @@ public final class ServerCommand implements Callable<Integer> {
       System.out.println("The settings are valid.\n" + formatSettings(options));
       return ExitCode.OK;
     }
-    CompilerPriority.lowerPriority();
-    ClassPreloader.initializeClasses();
+    var compilerThreads = new CompilerThreads(Path.of("/proc/self/task"));
+    compilerThreads.lowerC2Priority();
+    ClassPreloader.preloadClasses(compilerThreads);
     Server server = Server.start(options);
     Runtime.getRuntime().addShutdownHook(Thread.ofPlatform().unstarted(() -> stopServer(server)));
     Thread.currentThread().join(); // Until a signal or a fatal error ends the process.
