@@ -30,6 +30,31 @@ responsive but behind.
 The maximum was too sensitive for a busy node: one write of 25 ms among the hundreds of an interval counted as a slow disk, and a fleet had about five such episodes in a season.
 The report now has the mean in which each write is weighted by its duration. A throttled disk spends most of its time in its slow writes, so it still counts.
 
+## Which transfers help
+
+Each change of a leader migrates all its clients, for up to 20 s. The five marks per season above came from the maximum. With the mean, the fleet's last season had a mark on a leader whose machine was slow.
+One season on 29 servers had one in the loss of a zone, where the degraded node won the election and handed over 24 ms later. Another had none, although hosts took up to 2.3 of 4 cores for a whole phase.
+
+**A wrong guess** was that a busy new leader gets the mark, and passes it on with its clients. An instrumented build, one run with TLS, 2,600 connections, 6,000 appends/s and three tail readers, each node on one CPU:
+
+| Per half second | WAL latency as reported, ms | Longest delay of the node thread's tick, ms |
+| --- | --- | --- |
+| Follower | 2 to 11 | 1 to 11 |
+| New leader, during the migration | 2 to 6 | 6 to 54 |
+| Leader under SIGSTOP for 120 of each 400 ms | 4 to 82, and above 25 in four of nine | 106 to 189 |
+
+The WAL thread mostly sleeps, so the kernel prefers it. Neither case has six slow intervals in a row. The run failed its verification, because the generator exceeded the connection limit of its address.
+
+| Option | Verdict |
+| --- | --- |
+| Excuse a slow write that a late tick explains | Not built. A host takes single vCPUs, so the two threads stall at different times, and a busy leader's ticks would excuse a disk of 40 ms |
+| A longer detection, or none for a new leader | Not built: a slow disk would keep its leadership longer |
+| **Hand over only while the leader is slower than the successor** | A mark lasts 30 s beyond its cause, and a successor can be slow without one. Both caused a needless transfer |
+| **No balancing to the node for 5 minutes** | A node with several groups got them back when its mark ended. A delay that grows was not built. A new catalog leader forgets the delay |
+| **A degraded voter campaigns last** | Its timeout begins where that of the others ends. If it has the longer log, the first refused candidate ends the deferral, so that election is no later than the other's timeout. If both survivors defer, it takes 200 ms more |
+
+A host that slows a leader for over 3 s still moves its leadership once, because nothing tells then how long that will last. `DegradedLeaderScenarioTest` and `ElectionTest` have the three rules.
+
 ## Evidence
 
 `MaintenanceScenarioTest`, in simulated time: a slow leader is degraded and replaced within 7 s; a disk that alternates

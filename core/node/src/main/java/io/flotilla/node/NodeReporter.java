@@ -182,6 +182,9 @@ final class NodeReporter {
     if (response instanceof GroupResponse.Encoded(byte[] bytes)) {
       ControlEndpoints.Settings settings = ControlEndpoints.Settings.CODEC.decode(bytes);
       forwarder.getDrain().setDraining(settings.draining());
+      host.listReplicas()
+          .forEach(
+              replica -> replica.getRaft().setDeferringElections(settings.deferringElections()));
       Map<ClusterSetting, Long> values = settings.values();
       context.getSettings().setValues(values);
       context.getProducerBudget().applySettings(values);

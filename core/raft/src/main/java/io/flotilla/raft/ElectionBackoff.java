@@ -11,6 +11,7 @@ final class ElectionBackoff {
   private long term;
   private int uncommittedTermCount;
   private int timeoutScale = 1;
+  private boolean deferring;
 
   ElectionBackoff(RaftLog log) {
     this.log = log;
@@ -28,6 +29,15 @@ final class ElectionBackoff {
   /** Returns the factor of the timeouts that end a leadership, even in a term with commits. */
   int getTimeoutScale() {
     return timeoutScale;
+  }
+
+  void setDeferring(boolean deferring) {
+    this.deferring = deferring;
+  }
+
+  /** Returns whether the election timeouts of this replica begin where those of its peers end. */
+  boolean isDeferring() {
+    return deferring;
   }
 
   /** One failed term, as after a split vote, extends nothing. */

@@ -23,6 +23,9 @@ final class FollowerState implements RoleState {
   private long electionDeadlineNanos;
   private boolean leaderSeen;
 
+  /** A voter has campaigned in vain since the last leader contact, so no election is deferred. */
+  private boolean candidateRefused;
+
   /** The log is known to match the leader's up to this index. */
   private long verifiedIndex;
 
@@ -55,7 +58,20 @@ final class FollowerState implements RoleState {
 
   boolean isElectionDue() {
     return context.getNowNanos()
-        >= electionDeadlineNanos + (leaderSeen ? 0 : context.estimateVoteSyncNanos());
+        >= electionDeadlineNanos
+            + (leaderSeen ? getDeferralNanos() : context.estimateVoteSyncNanos());
+  }
+
+  private long getDeferralNanos() {
+    RaftOptions options = context.options();
+    return context.backoff().isDeferring() && !candidateRefused
+        ? context.backoff().getTimeoutScale()
+            * (options.maxElectionTimeoutNanos() - options.minElectionTimeoutNanos())
+        : 0;
+  }
+
+  void recordRefusedCandidate() {
+    candidateRefused = true;
   }
 
   void resetElectionDeadline() {
@@ -140,6 +156,7 @@ final class FollowerState implements RoleState {
   private void recordLeaderContact(Member sender) {
     leader = sender;
     leaderSeen = true;
+    candidateRefused = false;
     leaderContactNanos = context.getNowNanos();
     resetElectionDeadline();
   }

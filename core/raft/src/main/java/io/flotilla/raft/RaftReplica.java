@@ -73,6 +73,14 @@ public final class RaftReplica {
     context.backoff().setTimeoutScale(scale);
   }
 
+  /**
+   * While {@code deferring}, the other voters campaign first after the loss of a leader. This
+   * replica keeps its usual timeout if it must refuse one of them its vote.
+   */
+  public void setDeferringElections(boolean deferring) {
+    context.backoff().setDeferring(deferring);
+  }
+
   /** Checks timeouts. Call it, and then {@link #flush}, about every 10 ms. */
   public void tick(long nowNanos) {
     context.clock().advanceTo(nowNanos);

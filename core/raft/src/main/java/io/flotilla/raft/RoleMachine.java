@@ -273,6 +273,9 @@ final class RoleMachine {
       }
     }
     if (!considered || !canGrantVote(sender, request)) {
+      if (considered && state instanceof FollowerState follower) {
+        follower.recordRefusedCandidate();
+      }
       context
           .outbox()
           .addMessage(sender, new VoteResponse(context.getTerm(), request.kind(), false));

@@ -56,6 +56,33 @@ final class ElectionTest extends ScenarioBase {
     assertThat(group.runUntil(() -> group.findLeader() != null)).isLessThan(150);
   }
 
+  @ParameterizedTest(name = "firstFollowerDefers={0}")
+  @ValueSource(booleans = {true, false})
+  void deferringVoterLosesElection(boolean firstFollowerDefers) {
+    (firstFollowerDefers ? follower : otherFollower).replica.setDeferringElections(true);
+    leader.crash();
+    assertThat(group.waitForLeader()).isSameAs(firstFollowerDefers ? otherFollower : follower);
+  }
+
+  @Test
+  void deferringVoterWithLongestLogIsElectedWithoutDelay() {
+    follower.replica.setDeferringElections(true);
+    network.isolateHosts(otherFollower);
+    group.commitCommand(leader);
+    leader.crash();
+    network.heal();
+    List.of(follower, otherFollower)
+        .forEach(host -> host.replica.handlePeerDeath(leader.member.nodeId()));
+    assertThat(group.runUntil(follower::isLeader)).isLessThan(150);
+  }
+
+  @Test
+  void deferringVotersElectOneOfThemselves() {
+    group.hosts.forEach(host -> host.replica.setDeferringElections(true));
+    leader.crash();
+    assertThat(group.runUntil(() -> group.findLeader() != null)).isLessThan(850);
+  }
+
   @Test
   void scaledTimeoutOutlastsSilenceAndStillReplacesLeader() {
     group.hosts.forEach(host -> host.replica.setElectionTimeoutScale(8));

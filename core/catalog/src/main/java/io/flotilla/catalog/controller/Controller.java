@@ -96,8 +96,8 @@ public final class Controller {
             suspendDuringRecovery(new PartitionReconciler(context)::reconcile),
             suspendDuringRecovery(new OperationFinisher(context)::reconcile),
             slowDisks::reconcile,
-            new LeaderEvacuator(context)::reconcile,
-            new LeaderBalancer(context)::reconcile);
+            new LeaderEvacuator(context, slowDisks)::reconcile,
+            new LeaderBalancer(context, slowDisks)::reconcile);
     statusReporter = new StatusReporter(context);
     var operationReporter =
         new OperationReporter(context, starter, membership, replacements, voterCounts);
@@ -234,9 +234,13 @@ public final class Controller {
             && (context.getMaintenance().isInMaintenance(nodeId)
                 || (context.getOperations().isRetiring(nodeId)
                     && !context.getNodeGroupTable().hasMemberOn(List.of(nodeId))));
+    boolean deferringElections =
+        context.steps().getMessenger().getFormatVersion() >= 5
+            && !context.getMaintenance().mayLead(nodeId);
     return new GroupResponse.Encoded(
         ControlEndpoints.Settings.CODEC.encode(
-            new ControlEndpoints.Settings(context.getMaintenance().getSettings(), draining)));
+            new ControlEndpoints.Settings(
+                context.getMaintenance().getSettings(), draining, deferringElections)));
   }
 
   public void handleRefusedConnection(int nodeId) {

@@ -27,6 +27,7 @@ final class LeaderBalancer {
 
   private final ControllerContext context;
   private final NodeMonitor nodes;
+  private final SlowDiskDetector slowDisks;
   private final Map<Integer, Long> failedLinkSinceNanos = new HashMap<>();
 
   /** By group ID, until its work ends. Balancing would undo these transfers. */
@@ -34,7 +35,8 @@ final class LeaderBalancer {
 
   private long lastRoundNanos;
 
-  LeaderBalancer(ControllerContext context) {
+  LeaderBalancer(ControllerContext context, SlowDiskDetector slowDisks) {
+    this.slowDisks = slowDisks;
     this.context = context;
     this.nodes = context.nodes();
     this.lastRoundNanos = context.scheduler().getNanoTime();
@@ -144,6 +146,7 @@ final class LeaderBalancer {
           .filter(
               voter ->
                   !usedNodeIds.contains(voter.nodeId())
+                      && !slowDisks.wasDegradedRecently(voter.nodeId())
                       && leaderCounts.get(voter.nodeId()) + 2 <= leaderCounts.get(leader.nodeId()))
           .min(Comparator.comparingInt(voter -> leaderCounts.get(voter.nodeId())))
           .ifPresent(

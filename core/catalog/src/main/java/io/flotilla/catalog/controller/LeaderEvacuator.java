@@ -9,12 +9,19 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
-/** Moves all leaderships off the nodes that are in maintenance or degraded, without pacing. */
+/**
+ * Moves all leaderships off the nodes that are in maintenance, and off degraded ones while a
+ * successor is faster. It uses no pacing.
+ */
 final class LeaderEvacuator {
+  private static final int DEGRADED_PENALTY = 1;
+
   private final ControllerContext context;
   private final NodeMonitor nodes;
+  private final SlowDiskDetector slowDisks;
 
-  LeaderEvacuator(ControllerContext context) {
+  LeaderEvacuator(ControllerContext context, SlowDiskDetector slowDisks) {
+    this.slowDisks = slowDisks;
     this.context = context;
     this.nodes = context.nodes();
   }
@@ -36,7 +43,7 @@ final class LeaderEvacuator {
     voters.stream()
         .filter(
             voter ->
-                getPenalty(voter.nodeId()) < getPenalty(leader.nodeId())
+                isBetterLeader(voter.nodeId(), leader.nodeId())
                     && leader.isCurrent(voter)
                     && !awaitsDemotion(group, voter)
                     && nodes.isServing(voter.nodeId()))
@@ -47,6 +54,13 @@ final class LeaderEvacuator {
                     .steps()
                     .callLeader(
                         new GroupRequest.TransferLeadership(group.groupId(), voter.replicaId())));
+  }
+
+  /** A mark outlasts its cause, and a successor can be slow without a mark yet. */
+  private boolean isBetterLeader(int nodeId, int leaderNodeId) {
+    int leaderPenalty = getPenalty(leaderNodeId);
+    return getPenalty(nodeId) < leaderPenalty
+        && (leaderPenalty > DEGRADED_PENALTY || slowDisks.mayBeSlowerThan(leaderNodeId, nodeId));
   }
 
   /**
@@ -72,6 +86,6 @@ final class LeaderEvacuator {
     if (nodes.isResigning(nodeId)) {
       return 2;
     }
-    return context.getMaintenance().isDegraded(nodeId) ? 1 : 0;
+    return context.getMaintenance().isDegraded(nodeId) ? DEGRADED_PENALTY : 0;
   }
 }

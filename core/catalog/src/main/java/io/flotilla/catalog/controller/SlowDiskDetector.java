@@ -1,6 +1,7 @@
 package io.flotilla.catalog.controller;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.catalog.state.CatalogCommand;
@@ -28,6 +29,9 @@ final class SlowDiskDetector {
 
   private static final long RECOVERY_NANOS = SECONDS.toNanos(30);
 
+  /** The cause of a mark tends to return, and each leadership transfer migrates all clients. */
+  private static final long RECENT_MARK_NANOS = MINUTES.toNanos(5);
+
   /** An idle node reports no latency, and one slow write must not block its promotion for long. */
   private static final long SAMPLE_VALIDITY_NANOS = SECONDS.toNanos(5);
 
@@ -38,6 +42,7 @@ final class SlowDiskDetector {
   private final Map<Integer, Long> lastLatencyNanos = new HashMap<>();
 
   private final Map<Integer, Long> lastSampleNanos = new HashMap<>();
+  private final Map<Integer, Long> lastDegradedNanos = new HashMap<>();
 
   SlowDiskDetector(ControllerContext context) {
     this.context = context;
@@ -61,11 +66,20 @@ final class SlowDiskDetector {
 
   /** Returns whether the last WAL writes of a node were slow, and far slower than another's. */
   boolean isSlowerThan(int nodeId, int otherNodeId) {
-    long latencyNanos = getRecentLatencyNanos(nodeId);
-    long otherNanos = getRecentLatencyNanos(otherNodeId);
-    return latencyNanos >= getThresholdNanos()
-        && otherNanos > 0
-        && latencyNanos >= MIN_LATENCY_RATIO * otherNanos;
+    return getRecentLatencyNanos(otherNodeId) > 0 && mayBeSlowerThan(nodeId, otherNodeId);
+  }
+
+  /** Like {@link #isSlowerThan}, and also true if the other node has no recent sample. */
+  boolean mayBeSlowerThan(int nodeId, int otherNodeId) {
+    return getRecentLatencyNanos(nodeId)
+        >= Math.max(getThresholdNanos(), MIN_LATENCY_RATIO * getRecentLatencyNanos(otherNodeId));
+  }
+
+  /** A maintenance ends this state, because that is how an operator repairs a node. */
+  boolean wasDegradedRecently(int nodeId) {
+    Long degradedNanos = lastDegradedNanos.get(nodeId);
+    return degradedNanos != null
+        && context.scheduler().getNanoTime() - degradedNanos < RECENT_MARK_NANOS;
   }
 
   private long getRecentLatencyNanos(int nodeId) {
@@ -117,6 +131,11 @@ final class SlowDiskDetector {
       lastRelapseNanos.put(nodeId, nowNanos);
     }
     boolean degraded = context.getMaintenance().isDegraded(nodeId);
+    if (context.getMaintenance().isInMaintenance(nodeId)) {
+      lastDegradedNanos.remove(nodeId);
+    } else if (degraded) {
+      lastDegradedNanos.put(nodeId, nowNanos);
+    }
     if (degraded
         ? nowNanos - lastRelapseNanos.getOrDefault(nodeId, startNanos) >= RECOVERY_NANOS
         : slowNanos >= DETECTION_NANOS) {

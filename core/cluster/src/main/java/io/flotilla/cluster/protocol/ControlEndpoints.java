@@ -67,8 +67,13 @@ public final class ControlEndpoints {
    *
    * @param values the settings that an operator has set
    * @param draining the node is about to be switched off, and sends all its clients to other nodes
+   * @param deferringElections the node is degraded or in maintenance, so other voters campaign
+   *     first
    */
-  public record Settings(Map<ClusterSetting, Long> values, @Since(4) boolean draining) {
+  public record Settings(
+      Map<ClusterSetting, Long> values,
+      @Since(4) boolean draining,
+      @Since(5) boolean deferringElections) {
     public static final Codec<Settings> CODEC = Codec.create(Settings.class);
   }
 
