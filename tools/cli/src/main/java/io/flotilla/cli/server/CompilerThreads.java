@@ -24,7 +24,7 @@ final class CompilerThreads {
   private static final int C2_NICE_INCREMENT = 10;
 
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
-  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final List<Path> c1Threads = new ArrayList<>();
   private final List<Path> c2Threads = new ArrayList<>();
