@@ -20,9 +20,11 @@ import io.flotilla.security.NodeTls;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -46,6 +48,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves the Kafka wire protocol for one node, on its own event loops. */
 public final class KafkaServer implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 8192;
+  private static final int MAX_ACCEPT_COUNT_PER_POLL = 64;
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 2;
 
@@ -187,11 +190,17 @@ public final class KafkaServer implements AutoCloseable {
     return server;
   }
 
-  private static ServerBootstrap createBootstrap(ConnectionAcceptor acceptor) {
+  static ServerBootstrap createBootstrap(ChannelHandler acceptor) {
     return new ServerBootstrap()
         .channel(EpollServerSocketChannel.class)
         .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
         .option(ChannelOption.SO_REUSEADDR, true)
+        // With Netty's default, an epoll listener accepts one connection per loop iteration.
+        .option(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new ServerChannelRecvByteBufAllocator()
+                .respectMaybeMoreData(false)
+                .maxMessagesPerRead(MAX_ACCEPT_COUNT_PER_POLL))
         .childOption(ChannelOption.TCP_NODELAY, true)
         .childOption(ChannelOption.SO_KEEPALIVE, true)
         .childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS)

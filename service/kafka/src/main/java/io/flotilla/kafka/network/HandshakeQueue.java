@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * client that disconnects while it is queued costs no cryptography.
  */
 final class HandshakeQueue {
-  /** From the accept to the start of the handshake, which then has its own timeout. */
+  /** From the accept to the first bytes. A queued client would only connect again, at the end. */
   private static final long TIMEOUT_SECONDS = 10;
 
   private final EventExecutor eventLoop;
@@ -91,6 +91,7 @@ final class HandshakeQueue {
     public void channelRead(ChannelHandlerContext context, Object message) {
       // Netty's epoll transport still reports the end of the input.
       channel.config().setAutoRead(false);
+      cancelTimer();
       receivedBuffers.add(message);
       handshakesByAddress.computeIfAbsent(address, _ -> new LinkedHashSet<>()).add(this);
       scheduleStart();
@@ -110,14 +111,18 @@ final class HandshakeQueue {
 
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
-      if (timer != null) {
-        timer.cancel(false);
-      }
+      cancelTimer();
       handshakesByAddress.computeIfPresent(
           address,
           (_, handshakes) -> handshakes.remove(this) && handshakes.isEmpty() ? null : handshakes);
       receivedBuffers.forEach(ReferenceCountUtil::release);
       receivedBuffers.clear();
+    }
+
+    private void cancelTimer() {
+      if (timer != null) {
+        timer.cancel(false);
+      }
     }
 
     private void closeChannel() {

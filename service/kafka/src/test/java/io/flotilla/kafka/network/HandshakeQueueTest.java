@@ -72,6 +72,21 @@ class HandshakeQueueTest {
     assertThat(silent.isOpen()).isFalse();
   }
 
+  @Test
+  void queuedClientKeepsItsPositionBeyondTheTimeout() {
+    for (String name : List.of("a1", "a2", "a3")) {
+      acceptChannel(name).writeInbound(createHello());
+    }
+    EmbeddedChannel last = acceptChannel("a4");
+    last.writeInbound(createHello());
+
+    loopOwner.advanceTimeBy(1, TimeUnit.MINUTES);
+    loopOwner.runPendingTasks();
+
+    assertThat(startedNames).containsExactly("a1", "a2", "a3", "a4");
+    assertThat(last.isOpen()).isTrue();
+  }
+
   /** The first letter of {@code name} selects the address. */
   private EmbeddedChannel acceptChannel(String name) {
     var channel = new EmbeddedChannel();
