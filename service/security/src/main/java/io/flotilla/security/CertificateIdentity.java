@@ -6,6 +6,7 @@ import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.common.security.Credential;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.OpenSslSession;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import java.security.cert.X509Certificate;
@@ -15,6 +16,7 @@ import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,12 +41,15 @@ public record CertificateIdentity(
   /** Returns the chain that the remote end has presented, its own certificate first. */
   static List<X509Certificate> listRemoteCertificates(Channel channel) {
     SslHandler tls = channel.pipeline().get(SslHandler.class);
+    SSLSession session = tls == null ? null : tls.engine().getSession();
+    // The exception's stack trace would be 3% of the cost of a connection with a password.
+    if (session == null
+        || (session instanceof OpenSslSession nativeSession
+            && !nativeSession.hasPeerCertificates())) {
+      return List.of();
+    }
     try {
-      return tls == null
-          ? List.of()
-          : Stream.of(tls.engine().getSession().getPeerCertificates())
-              .map(X509Certificate.class::cast)
-              .toList();
+      return Stream.of(session.getPeerCertificates()).map(X509Certificate.class::cast).toList();
     } catch (SSLPeerUnverifiedException _) {
       return List.of();
     }
