@@ -21,7 +21,7 @@ final class Broker {
   private volatile InetSocketAddress address;
   private volatile HostLookup lookup;
   private volatile long suspectedUntilNanos = System.nanoTime();
-  private volatile long reconnectNanos = System.nanoTime();
+  private long reconnectNanos = System.nanoTime();
   private volatile long responseNanos = System.nanoTime() - SUSPICION_NANOS;
   private volatile long replacementNanos = responseNanos;
   private volatile boolean refusedConnection;
@@ -109,9 +109,17 @@ final class Broker {
     suspectedUntilNanos = System.nanoTime() + SUSPICION_NANOS;
   }
 
-  void recordConnectFailure(boolean refused) {
+  synchronized void recordConnectFailure(boolean refused) {
     reconnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
     refusedConnection = refused;
+  }
+
+  /** Called when the node's port has accepted a connection. */
+  synchronized void recordConnectSuccess() {
+    if (refusedConnection) {
+      refusedConnection = false;
+      reconnectNanos = System.nanoTime();
+    }
   }
 
   boolean hasRefusedConnection() {
@@ -122,9 +130,19 @@ final class Broker {
     return System.nanoTime() - suspectedUntilNanos < 0;
   }
 
-  /** False shortly after a failed connect, so that thousands of producers do not all repeat it. */
-  boolean isConnectAllowed() {
-    return System.nanoTime() - reconnectNanos >= 0;
+  /**
+   * Returns false shortly after a failed connect, so that thousands of producers do not all repeat
+   * it. While the node refuses connections, only one caller per delay gets true.
+   */
+  synchronized boolean tryStartConnect() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - reconnectNanos < 0) {
+      return false;
+    }
+    if (refusedConnection) {
+      reconnectNanos = nowNanos + RECONNECT_DELAY_NANOS;
+    }
+    return true;
   }
 
   @Override

@@ -204,6 +204,9 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   private void handleConnectResult(ChannelFuture future, @Nullable Future<Channel> handshake) {
+    if (future.isSuccess()) {
+      broker.recordConnectSuccess();
+    }
     if (!future.isSuccess()) {
       broker.recordConnectFailure(!(future.cause() instanceof ConnectTimeoutException));
       closeAfterFailure(String.valueOf(future.cause().getMessage()));

@@ -29,7 +29,7 @@ final class ConnectionPool {
     if (connection != null && !connection.isClosed()) {
       return connection;
     }
-    if (closed || !broker.isConnectAllowed()) {
+    if (closed || !broker.tryStartConnect()) {
       return null;
     }
     connection = new Connection(eventLoop, broker, requestTimeout, metadata);
