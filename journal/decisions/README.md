@@ -42,6 +42,7 @@ Each entry has the problem, the options with their measurements, and what failed
 - [Segments are named by partition and base offset, and shared by a node's replicas](segment-identity.md)
 - [Segment store](segment-store.md)
 - [Slow-disk detection](slow-disk-detection.md)
+- [A leader whose host withholds CPU time hands over](starved-leaders.md)
 - [Transfer pacing and repair](transfer-pacing.md)
 - [Write-ahead log](write-ahead-log.md)
 

@@ -224,7 +224,8 @@ final class FakeNode implements Cluster.Listener {
               /* stateDiskHung= */ false,
               /* stallCause= */ null,
               migratingClients,
-              /* cleanerStalls= */ Map.of());
+              /* cleanerStalls= */ Map.of(),
+              /* cpuSteal= */ null);
       membership
           .getGroupClient()
           .call(

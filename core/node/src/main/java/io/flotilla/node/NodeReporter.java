@@ -51,6 +51,7 @@ final class NodeReporter {
   private final Coordinator coordinator;
   private final Forwarder forwarder;
   private final LogCleaner cleaner;
+  private final CpuStealMonitor stealMonitor;
   private long syncLatencyNanos;
   private long sequence;
   private boolean scheduled;
@@ -74,6 +75,7 @@ final class NodeReporter {
     this.host = host;
     this.cluster = cluster;
     this.coordinator = coordinator;
+    stealMonitor = new CpuStealMonitor(context.getRuntime().readCpuTimes());
   }
 
   void start() {
@@ -105,6 +107,8 @@ final class NodeReporter {
     long pendingNanos = wal.getPendingBytes() > 0 ? wal.getSyncLatencyNanos() : 0;
     syncLatencyNanos =
         Math.max(wal.takeStepLatencyNanos(), pendingNanos >= INTERVAL_NANOS ? pendingNanos : 0);
+    stealMonitor.recordInterval(
+        context.getRuntime().readCpuTimes(), context.getMetrics().takeAppendLatencyNanos());
     updateStallCause();
     requestReport();
   }
@@ -159,7 +163,8 @@ final class NodeReporter {
             stallCause,
             context.getMessenger().getFormatVersion() >= LogService.FORWARDING_FORMAT_VERSION
                 && (forwarder.hasMigratingClients() || forwarder.getDrain().hasClients()),
-            cleaner.listStalls());
+            cleaner.listStalls(),
+            context.getMessenger().getFormatVersion() >= 5 ? stealMonitor.findSteal() : null);
     context
         .getGroupClient()
         .callFromEveryNode(

@@ -34,6 +34,8 @@ public final class SimulatedProcess implements NodeRuntime, Scheduler, Transport
         throw e;
       };
   private Consumer<byte[]> sendListener = _ -> {};
+  private CpuTimes cpuTimes = CpuTimes.UNKNOWN;
+  private int stealPercent;
   private boolean alive = true;
   private boolean paused;
   private boolean ioStalled;
@@ -146,6 +148,21 @@ public final class SimulatedProcess implements NodeRuntime, Scheduler, Transport
   @Override
   public SimulatedDisk getStateDisk() {
     return machine.getStateDisk();
+  }
+
+  /**
+   * Sets the steal that {@link #readCpuTimes} shows from its previous call on. It delays nothing.
+   */
+  public void setStealPercent(int percent) {
+    stealPercent = percent;
+  }
+
+  @Override
+  public CpuTimes readCpuTimes() {
+    long totalNanos = getNanoTime() - nanoTimeOrigin;
+    long stolenNanos = (totalNanos - cpuTimes.totalTicks()) * stealPercent / 100;
+    cpuTimes = new CpuTimes(totalNanos, cpuTimes.stolenTicks() + stolenNanos);
+    return cpuTimes;
   }
 
   @Override

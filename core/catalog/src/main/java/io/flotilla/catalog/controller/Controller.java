@@ -43,6 +43,7 @@ public final class Controller {
   private final ProblemReporter problemReporter;
   private final RecoveryRequests recoveryRequests;
   private final RequestFences fences;
+  private final StarvedLeaders starvedLeaders;
   private final OperationRequests operationRequests;
   private Scheduler.@Nullable Timer passTimer;
   private boolean passRequested;
@@ -73,6 +74,7 @@ public final class Controller {
             steps);
     var replacements = new ReplacementScheduler(context);
     var slowDisks = new SlowDiskDetector(context);
+    starvedLeaders = new StarvedLeaders(context);
     var membership = new MembershipReconciler(context, replacements, slowDisks);
     var voterCounts = new VoterCountReconciler(context, membership);
     var planner = new BackgroundPlanner(context, environment.plannerExecutor());
@@ -97,7 +99,8 @@ public final class Controller {
             suspendDuringRecovery(new OperationFinisher(context)::reconcile),
             slowDisks::reconcile,
             new LeaderEvacuator(context, slowDisks)::reconcile,
-            new LeaderBalancer(context, slowDisks)::reconcile);
+            starvedLeaders::reconcile,
+            new LeaderBalancer(context, slowDisks, starvedLeaders)::reconcile);
     statusReporter = new StatusReporter(context);
     var operationReporter =
         new OperationReporter(context, starter, membership, replacements, voterCounts);
@@ -223,6 +226,7 @@ public final class Controller {
         environment.groupClient().setLeaderHint(replica.groupId(), nodeId);
       }
     }
+    starvedLeaders.recordReport(report);
     if (context.nodes().recordReport(report)) {
       requestPass();
     }
@@ -236,7 +240,8 @@ public final class Controller {
                     && !context.getNodeGroupTable().hasMemberOn(List.of(nodeId))));
     boolean deferringElections =
         context.steps().getMessenger().getFormatVersion() >= 5
-            && !context.getMaintenance().mayLead(nodeId);
+            && (!context.getMaintenance().mayLead(nodeId)
+                || starvedLeaders.shouldDeferElections(nodeId));
     return new GroupResponse.Encoded(
         ControlEndpoints.Settings.CODEC.encode(
             new ControlEndpoints.Settings(

@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 /**
  * Spreads leaders over the nodes. A transfer delays appends briefly, so a node gives up or takes at
  * most one leadership per round, and only if that narrows a difference of two or more. It also
- * moves a leader that cannot reach a member for which a replacement or an adoption waits.
+ * moves a leader that cannot reach a member for which a replacement or an adoption waits, and one
+ * of the {@link StarvedLeaders}.
  */
 final class LeaderBalancer {
   private static final long LINK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -28,6 +29,7 @@ final class LeaderBalancer {
   private final ControllerContext context;
   private final NodeMonitor nodes;
   private final SlowDiskDetector slowDisks;
+  private final StarvedLeaders starvedLeaders;
   private final Map<Integer, Long> failedLinkSinceNanos = new HashMap<>();
 
   /** By group ID, until its work ends. Balancing would undo these transfers. */
@@ -35,7 +37,9 @@ final class LeaderBalancer {
 
   private long lastRoundNanos;
 
-  LeaderBalancer(ControllerContext context, SlowDiskDetector slowDisks) {
+  LeaderBalancer(
+      ControllerContext context, SlowDiskDetector slowDisks, StarvedLeaders starvedLeaders) {
+    this.starvedLeaders = starvedLeaders;
     this.slowDisks = slowDisks;
     this.context = context;
     this.nodes = context.nodes();
@@ -47,12 +51,26 @@ final class LeaderBalancer {
     // Maintenance is how an operator repairs a node, so its earlier failures stop counting.
     nodes.getFlappingNodes().forgetFailures(context.getMaintenance()::isInMaintenance);
     context.getNodeGroupTable().listGroups().forEach(group -> avoidFailedLink(group, now));
+    context.getNodeGroupTable().listDataGroups().forEach(this::relieveStarvedLeader);
     if (now - lastRoundNanos >= context.tuning().leaderBalanceIntervalNanos()
         && context.getPartitions().listOpenMoves().stream()
             .allMatch(context.stoppedGroups()::blocksMove)) {
       lastRoundNanos = now;
       balanceDataLeaders();
       moveCatalogLeader();
+    }
+  }
+
+  private void relieveStarvedLeader(CatalogGroup group) {
+    NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
+    if (leader != null && starvedLeaders.isTransferDue(group, leader.nodeId())) {
+      starvedLeaders
+          .selectSuccessor(leader.nodeId(), streamSuccessors(group, leader))
+          .ifPresent(
+              voter -> {
+                starvedLeaders.recordTransfer(group, leader.nodeId(), voter);
+                transferLeadership(group, voter);
+              });
     }
   }
 
@@ -147,6 +165,7 @@ final class LeaderBalancer {
               voter ->
                   !usedNodeIds.contains(voter.nodeId())
                       && !slowDisks.wasDegradedRecently(voter.nodeId())
+                      && starvedLeaders.mayTakeLoad(voter.nodeId())
                       && leaderCounts.get(voter.nodeId()) + 2 <= leaderCounts.get(leader.nodeId()))
           .min(Comparator.comparingInt(voter -> leaderCounts.get(voter.nodeId())))
           .ifPresent(

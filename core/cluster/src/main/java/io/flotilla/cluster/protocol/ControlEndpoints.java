@@ -67,8 +67,8 @@ public final class ControlEndpoints {
    *
    * @param values the settings that an operator has set
    * @param draining the node is about to be switched off, and sends all its clients to other nodes
-   * @param deferringElections the node is degraded or in maintenance, so other voters campaign
-   *     first
+   * @param deferringElections the node is degraded, short of CPU time or in maintenance, so other
+   *     voters campaign first
    */
   public record Settings(
       Map<ClusterSetting, Long> values,

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param stallCause why a replica of the node should not lead, or null
  * @param migratingClients clients still send appends that the node forwards, or would have to
  * @param cleanerStalls by partition ID, for up to 100 of the partitions that the node leads
+ * @param cpuSteal null if the machine does not show it
  */
 public record NodeReport(
     NodeInfo node,
@@ -48,7 +49,8 @@ public record NodeReport(
     @Since(3) boolean stateDiskHung,
     @Since(3) @Nullable StallCause stallCause,
     @Since(4) boolean migratingClients,
-    @Since(5) Map<Integer, CleanerStall> cleanerStalls) {
+    @Since(5) Map<Integer, CleanerStall> cleanerStalls,
+    @Since(5) @Nullable CpuSteal cpuSteal) {
 
   /**
    * A former replica whose committed entries its group has contradicted.

@@ -5,7 +5,19 @@ import java.util.random.RandomGenerator;
 
 /** Every source of time, randomness and I/O of one node. The simulator has its own. */
 public interface NodeRuntime {
+  /**
+   * The cumulative times of all processors of the machine, in any one unit.
+   *
+   * @param stolenTicks the part in which the host of a virtual machine ran something else
+   */
+  record CpuTimes(long totalTicks, long stolenTicks) {
+    public static final CpuTimes UNKNOWN = new CpuTimes(0, 0);
+  }
+
   Scheduler getScheduler();
+
+  /** Does not block. */
+  CpuTimes readCpuTimes();
 
   /** Returns the generator of the node thread. */
   RandomGenerator getRandom();

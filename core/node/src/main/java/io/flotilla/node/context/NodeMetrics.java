@@ -30,6 +30,8 @@ public final class NodeMetrics {
   private final LatencyHistory appendHistory = new LatencyHistory();
   private final long[] appendOutcomeCounts = new long[LogError.values().length];
   private final long[] readOutcomeCounts = new long[LogError.values().length];
+  private long intervalLatencyNanos;
+  private long intervalBatchCount;
   private long appendedBytes;
   private long readBytes;
   private long electionCount;
@@ -43,6 +45,16 @@ public final class NodeMetrics {
     appendLatency.recordDurations(latencyNanos, batchCount);
     appendHistory.recordDurations(wallClockMillis, latencyNanos, batchCount);
     appendedBytes += sizeBytes;
+    intervalLatencyNanos += latencyNanos * batchCount;
+    intervalBatchCount += batchCount;
+  }
+
+  /** Returns the mean latency of the appends since the previous call, or 0 without any. */
+  public long takeAppendLatencyNanos() {
+    long meanNanos = intervalLatencyNanos / Math.max(1, intervalBatchCount);
+    intervalLatencyNanos = 0;
+    intervalBatchCount = 0;
+    return meanNanos;
   }
 
   public void recordAppendErrors(LogError error, int batchCount) {

@@ -75,6 +75,11 @@ public final class ReservingRuntime implements NodeRuntime {
   }
 
   @Override
+  public CpuTimes readCpuTimes() {
+    return runtime.readCpuTimes();
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return runtime.getRandom();
   }

@@ -62,6 +62,11 @@ public final class ProcessRuntime implements NodeRuntime, AutoCloseable {
   }
 
   @Override
+  public CpuTimes readCpuTimes() {
+    return ProcessorStatistics.readCpuTimes(Path.of("/proc/stat"));
+  }
+
+  @Override
   public String getBootId() throws IOException {
     return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
   }

@@ -1,0 +1,48 @@
+package io.flotilla.node;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.flotilla.cluster.protocol.CpuSteal;
+import io.flotilla.common.runtime.NodeRuntime.CpuTimes;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** Summarizes the latest report intervals. See journal/decisions/starved-leaders.md. */
+final class CpuStealMonitor {
+  private static final int INTERVAL_COUNT = 6;
+
+  /** A burst of steal that lasts a second, and the backlog behind it, span fewer intervals. */
+  private static final int MIN_SLOW_INTERVAL_COUNT = 5;
+
+  private static final long SLOW_APPEND_NANOS = MILLISECONDS.toNanos(50);
+
+  private record Interval(CpuTimes startTimes, boolean appendsSlow) {}
+
+  private final ArrayDeque<Interval> intervals = new ArrayDeque<>();
+  private CpuTimes times;
+
+  CpuStealMonitor(CpuTimes startTimes) {
+    times = startTimes;
+  }
+
+  /** {@code appendLatencyNanos} is the mean of the interval, or 0 without appends. */
+  void recordInterval(CpuTimes endTimes, long appendLatencyNanos) {
+    if (intervals.size() == INTERVAL_COUNT) {
+      intervals.removeFirst();
+    }
+    intervals.add(new Interval(times, appendLatencyNanos >= SLOW_APPEND_NANOS));
+    times = endTimes;
+  }
+
+  /** Returns null while no CPU time has been counted. */
+  @Nullable CpuSteal findSteal() {
+    CpuTimes startTimes = intervals.isEmpty() ? times : intervals.getFirst().startTimes();
+    long totalTicks = times.totalTicks() - startTimes.totalTicks();
+    if (totalTicks <= 0) {
+      return null;
+    }
+    return new CpuSteal(
+        Math.clamp(100 * (times.stolenTicks() - startTimes.stolenTicks()) / totalTicks, 0, 100),
+        intervals.stream().filter(Interval::appendsSlow).count() >= MIN_SLOW_INTERVAL_COUNT);
+  }
+}
