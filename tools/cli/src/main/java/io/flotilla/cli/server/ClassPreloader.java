@@ -1,6 +1,8 @@
 package io.flotilla.cli.server;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -58,7 +60,9 @@ final class ClassPreloader {
     }
     long startNanos = System.nanoTime();
     List<String> lines = Files.readAllLines(Path.of(listFile));
-    var preloader = new ClassPreloader(lines, compilerThreads::waitUntilC1IsIdle);
+    var preloader =
+        new ClassPreloader(
+            lines, compilesEagerly() ? compilerThreads::waitUntilC1IsIdle : () -> {});
     LOGGER.info(
         "Preloaded classes: classCount={} durationMillis={}",
         lines.size(),
@@ -67,6 +71,11 @@ final class ClassPreloader {
         .name("class-preloader")
         .daemon()
         .start(preloader::initializeDeferredClasses);
+  }
+
+  private static boolean compilesEagerly() {
+    var diagnostics = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    return Boolean.parseBoolean(diagnostics.getVMOption("AOTCompileEagerly").getValue());
   }
 
   /** Runs no static initializer, so other threads can run. */
