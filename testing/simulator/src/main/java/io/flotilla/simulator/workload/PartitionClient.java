@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A client's route and connection for one partition. It changes the route only after an error, so
  * after every election and move it first reaches the previous leader, which can forward its
- * requests. A forwarded client uses any node instead.
+ * requests. A forwarded client uses any node instead, and so does a client with proxies after an election.
  */
 final class PartitionClient {
   private static final long METADATA_TIMEOUT_MILLIS = 500;
@@ -22,6 +22,8 @@ final class PartitionClient {
   private final Checker checker;
   private final int partitionId;
   private boolean forwarded;
+  private boolean proxiesEnabled;
+  private boolean usingProxy;
   private @Nullable Route route;
   private @Nullable ClientConnection connection;
 
@@ -32,11 +34,12 @@ final class PartitionClient {
   }
 
   ClientConnection getConnection() {
-    if (connection == null) {
+    // The Java producer switches between proxies at a refresh, with requests in flight.
+    if (connection == null || (usingProxy && cluster.getRandom().nextInt(10) == 0)) {
       connection =
           new ClientConnection(
               cluster,
-              route == null || forwarded
+              route == null || forwarded || usingProxy
                   ? cluster.pickNode()
                   : cluster.getNode(route.leaderNodeId()));
     }
@@ -45,6 +48,10 @@ final class PartitionClient {
 
   void enableForwarding() {
     forwarded = true;
+  }
+
+  void enableProxies() {
+    proxiesEnabled = true;
   }
 
   /** Returns the service for a request that {@code node} has received on {@code source}. */
@@ -64,6 +71,7 @@ final class PartitionClient {
       return;
     }
     connection = null;
+    usingProxy = false;
     if (mergeRoute(hint)) {
       retry.run();
       return;
@@ -75,7 +83,10 @@ final class PartitionClient {
             (node, responder) ->
                 responder.accept(Optional.ofNullable(node.getClusterView().findRoute(partitionId))),
             answer -> {
-              mergeRoute(answer.orElse(null));
+              if (mergeRoute(answer.orElse(null)) && proxiesEnabled && !forwarded) {
+                cluster.getLog().incrementCounter("Producer uses a proxy");
+                usingProxy = true;
+              }
               backOff.run();
             },
             backOff);

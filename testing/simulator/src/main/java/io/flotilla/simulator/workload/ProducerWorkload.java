@@ -91,6 +91,7 @@ public final class ProducerWorkload implements Workload {
     this.partitionId = partitionId;
     this.maxIntervalMillis = maxIntervalMillis;
     this.client = new PartitionClient(cluster, checkers, partitionId);
+    client.enableProxies();
   }
 
   /**
