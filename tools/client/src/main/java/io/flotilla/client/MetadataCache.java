@@ -56,6 +56,7 @@ final class MetadataCache {
 
   final ClusterIdentity identity = new ClusterIdentity();
   final RouteSnapshots routeSnapshots = new RouteSnapshots();
+  final ProxySelector proxies = new ProxySelector();
 
   private final EventLoop eventLoop;
   private final ConnectionPool connections;
@@ -66,7 +67,6 @@ final class MetadataCache {
   private final Map<String, TopicVersion> topicVersions = new HashMap<>();
   private final Set<String> trackedTopics = new LinkedHashSet<>();
   private volatile List<Broker> listedBrokers = List.of();
-  private volatile @Nullable Long failureNanos;
   private CompletableFuture<Response> nextResponse = new CompletableFuture<>();
   private boolean refreshRunning;
   private int refreshCount;
@@ -131,14 +131,9 @@ final class MetadataCache {
     }
   }
 
-  /** Records a failed connection or an unknown outcome, at any node. */
+  /** See {@link ProxySelector#recordFailure}. */
   void recordFailure() {
-    failureNanos = System.nanoTime();
-  }
-
-  boolean hasFailureWithin(long durationNanos) {
-    Long nanos = failureNanos;
-    return nanos != null && System.nanoTime() - nanos < durationNanos;
+    proxies.recordFailure();
   }
 
   void requestRefresh() {
@@ -229,17 +224,23 @@ final class MetadataCache {
     return failure;
   }
 
-  /** Omits the zones of suspected nodes if it can. Each silent node would cost a hedge delay. */
+  /**
+   * Omits the zones with the most suspected nodes, unless that leaves no node. In the loss of a
+   * zone, each of its nodes would cost a hedge delay.
+   */
   private List<Broker> listUnsuspectedBrokers() {
     List<Broker> brokers = listedBrokers;
-    Set<String> suspectedZones =
+    Map<String, Long> suspectedCountsByZone =
         brokers.stream()
             .filter(Broker::isSuspected)
             .flatMap(broker -> Stream.ofNullable(broker.getZone()))
-            .collect(Collectors.toSet());
+            .collect(Collectors.groupingBy(zone -> zone, Collectors.counting()));
+    long maxCount = suspectedCountsByZone.values().stream().max(Long::compare).orElse(0L);
     List<Broker> unsuspected = brokers.stream().filter(broker -> !broker.isSuspected()).toList();
     List<Broker> preferred =
-        unsuspected.stream().filter(broker -> !suspectedZones.contains(broker.getZone())).toList();
+        unsuspected.stream()
+            .filter(broker -> suspectedCountsByZone.getOrDefault(broker.getZone(), 0L) < maxCount)
+            .toList();
     return preferred.isEmpty() ? unsuspected : preferred;
   }
 
@@ -266,6 +267,10 @@ final class MetadataCache {
     // The order is stable within a client and differs between clients, which spreads their load.
     brokers.sort(Comparator.comparingInt(broker -> broker.hashCode() * hashCode()));
     listedBrokers = brokers;
+    // The connections to a silent leader close only after its successor is known.
+    if (brokers.stream().anyMatch(Broker::isSuspected)) {
+      recordFailure();
+    }
     Map<String, Errors> topicErrors = new HashMap<>();
     for (MetadataResponseData.MetadataResponseTopic topic : response.topics()) {
       if (topic.errorCode() == Errors.NONE.code()) {

@@ -98,7 +98,10 @@ final class PartitionQueue {
     if (error == Errors.NONE) {
       inFlightCount--;
       backoff.recordSuccess();
-      recordStall(batch);
+      long nowNanos = System.nanoTime();
+      producer.metadata.proxies.recordAcknowledgment(
+          requireNonNull(attemptConnection).getBroker(), batch.getAttemptNanos(), nowNanos);
+      recordStall(batch, nowNanos);
       batch.acknowledge(result.baseOffset());
       while (!window.isEmpty() && window.getFirst().isAcknowledged()) {
         window.removeFirst();
@@ -172,10 +175,10 @@ final class PartitionQueue {
     removeIfIdle();
   }
 
-  private void recordStall(ProduceBatch batch) {
+  private void recordStall(ProduceBatch batch, long nowNanos) {
     long startNanos =
         batch.getAppends().getFirst().deadlineNanos() - producer.operationTimeoutNanos;
-    long latencyNanos = System.nanoTime() - startNanos;
+    long latencyNanos = nowNanos - startNanos;
     if (!producer.stallMonitor.isStall(latencyNanos)) {
       return;
     }
@@ -304,13 +307,16 @@ final class PartitionQueue {
       return;
     }
     Connection connection = attemptRoute == null ? null : selectConnection(attemptRoute);
-    attemptConnection = connection;
     if (connection == null) {
+      if (inFlightCount == 0) {
+        attemptConnection = null;
+      }
       failureReason = "No reachable leader for " + partition;
       latestFailure = new Failure("no leader", failureReason, System.nanoTime());
       sendBatches();
       return;
     }
+    attemptConnection = connection;
     if (inFlightCount == 0) {
       for (ProduceBatch batch : window) {
         sendBatch(connection, batch);
@@ -328,7 +334,7 @@ final class PartitionQueue {
     }
     Connection proxy =
         inFlightCount == 0 && producer.followsLeaderHints && route.leaderEpoch() > redirectEpoch
-            ? ProxySelector.findProxy(route, producer.connections, producer.metadata)
+            ? producer.metadata.proxies.findProxy(route, producer.connections)
             : null;
     return proxy == null ? producer.connections.getConnection(route.leader()) : proxy;
   }

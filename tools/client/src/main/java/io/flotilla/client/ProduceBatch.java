@@ -11,6 +11,7 @@ final class ProduceBatch implements Request {
   private final PartitionQueue queue;
   private final ProduceEncoder.Contents contents;
   private final int recordBytes;
+  private long attemptNanos;
   private boolean inFlight;
   private boolean acknowledged;
 
@@ -64,7 +65,12 @@ final class ProduceBatch implements Request {
     }
   }
 
+  long getAttemptNanos() {
+    return attemptNanos;
+  }
+
   void recordAttempt() {
+    attemptNanos = System.nanoTime();
     inFlight = true;
   }
 

@@ -2,13 +2,15 @@ package io.flotilla.client;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * After a failover, all producers would connect to the successor at once. Other nodes forward their
- * appends instead, until they redirect each producer in its turn.
+ * appends instead, until they redirect each producer in its turn. Thread-safe.
  */
 final class ProxySelector {
   /** Exceeds the time for which nodes forward appends after a failover. */
@@ -20,28 +22,68 @@ final class ProxySelector {
   /** Every node that can reach the successor has its route by then. */
   private static final long PROPAGATION_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
-  private ProxySelector() {}
+  /** A proxy may exceed twice the median latency by this much. */
+  private static final long LATENCY_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private static final int LATENCY_SMOOTHING_DIVISOR = 8;
+
+  private record Candidate(Connection connection, long latencyNanos) {}
+
+  /** The moving mean of each node's acknowledgments in the periods after failures. */
+  private final Map<Broker, Long> latencyNanosByBroker = new ConcurrentHashMap<>();
+
+  private volatile long periodEndNanos = System.nanoTime();
+
+  /** Records a failed connection or an unknown outcome, at any node. */
+  void recordFailure() {
+    periodEndNanos = System.nanoTime() + PERIOD_NANOS;
+  }
+
+  void recordAcknowledgment(Broker broker, long attemptNanos, long nowNanos) {
+    if (nowNanos - periodEndNanos < 0) {
+      latencyNanosByBroker.merge(
+          broker,
+          nowNanos - attemptNanos,
+          (mean, sample) -> mean + (sample - mean) / LATENCY_SMOOTHING_DIVISOR);
+    }
+  }
 
   /** Returns null if an append for {@code route} goes to its leader. */
-  static @Nullable Connection findProxy(
-      Partition.Route route, ConnectionPool connections, MetadataCache metadata) {
-    if (connections.hasConnection(route.leader())
-        || !metadata.hasFailureWithin(PERIOD_NANOS)
-        || !route.hasChangedLeaderWithin(PERIOD_NANOS)) {
+  @Nullable Connection findProxy(Partition.Route route, ConnectionPool connections) {
+    if (!route.hasChangedLeaderWithin(PERIOD_NANOS)
+        || System.nanoTime() - periodEndNanos >= 0
+        || connections.hasConnection(route.leader())) {
       return null;
     }
-    List<Connection> candidates = connections.listEstablishedConnections();
+    List<Connection> established = connections.listEstablishedConnections();
     List<Connection> responsive =
-        candidates.stream()
-            .filter(candidate -> candidate.getBroker().getSilenceNanos() < MAX_SILENCE_NANOS)
+        established.stream()
+            .filter(connection -> connection.getBroker().getSilenceNanos() < MAX_SILENCE_NANOS)
             .toList();
     if (!responsive.isEmpty()) {
-      return responsive.get(ThreadLocalRandom.current().nextInt(responsive.size()));
+      return selectFastConnection(responsive);
     }
-    return candidates.stream()
-        .filter(candidate -> !candidate.getBroker().isSuspected())
-        .min(Comparator.comparingLong(candidate -> candidate.getBroker().getSilenceNanos()))
+    return established.stream()
+        .filter(connection -> !connection.getBroker().isReplaced())
+        .min(Comparator.comparingLong(connection -> connection.getBroker().getSilenceNanos()))
         .orElse(null);
+  }
+
+  /** Spreads the appends over all nodes that are not overloaded. */
+  private Connection selectFastConnection(List<Connection> connections) {
+    List<Candidate> candidates =
+        connections.stream()
+            .map(
+                connection ->
+                    new Candidate(
+                        connection, latencyNanosByBroker.getOrDefault(connection.getBroker(), 0L)))
+            .sorted(Comparator.comparingLong(Candidate::latencyNanos))
+            .toList();
+    long maxLatencyNanos =
+        2 * candidates.get((candidates.size() - 1) / 2).latencyNanos + LATENCY_MARGIN_NANOS;
+    long fastCount =
+        candidates.stream().filter(candidate -> candidate.latencyNanos <= maxLatencyNanos).count();
+    return candidates.get(ThreadLocalRandom.current().nextInt((int) fastCount)).connection;
   }
 
   /** Returns whether a proxy that refuses an append can be about to learn of {@code route}. */

@@ -148,6 +148,33 @@ final class ProxyTest extends ClientFixture {
         .isEqualTo(connectionCount);
   }
 
+  @Test
+  void avoidsSlowProxy() throws IOException {
+    cluster.nodes.add(new MockNode(3, cluster));
+    cluster.forwardingNodeIds.add(3);
+    cluster.moveLeader(2, 3);
+    var _ = appendValue(2, "connects").join();
+    killLeader();
+    assertAppendedAt(0, "first");
+    long nowNanos = System.nanoTime();
+    // The mean of the real acknowledgments stays far above any other.
+    producer.metadata.proxies.recordAcknowledgment(
+        getBroker(3), nowNanos - Duration.ofDays(1).toNanos(), nowNanos);
+
+    for (int offset = 1; offset <= 20; offset++) {
+      client.getStallMonitor().setThreshold(Duration.ofDays(1));
+      long startNanos = System.nanoTime();
+      var _ = appendValue(2, "responsive").join();
+      var _ = appendValue(1, "responsive").join();
+      client.getStallMonitor().setThreshold(Duration.ZERO);
+      assertAppendedAt(offset, "value");
+      // On a starved machine, the fast proxy counts as silent.
+      assumeThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isLessThan(Duration.ofMillis(80));
+      assertAcknowledgedBy(PROXY_ID);
+    }
+  }
+
   private Broker getBroker(int nodeId) {
     return producer.metadata.registerBroker(
         nodeId, "127.0.0.1", cluster.nodes.get(nodeId).getPort());
@@ -161,6 +188,10 @@ final class ProxyTest extends ClientFixture {
   private void assertAppendedThrough(int nodeId, long expectedOffset) {
     client.getStallMonitor().setThreshold(Duration.ZERO);
     assertAppendedAt(expectedOffset, "value");
+    assertAcknowledgedBy(nodeId);
+  }
+
+  private void assertAcknowledgedBy(int nodeId) {
     assertThat(client.getStallMonitor().removeStalls())
         .extracting(StallMonitor.Stalls::node)
         .containsExactly("127.0.0.1:" + cluster.nodes.get(nodeId).getPort());
