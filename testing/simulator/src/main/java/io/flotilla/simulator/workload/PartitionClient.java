@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A client's route and connection for one partition. It changes the route only after an error, so
  * after every election and move it first reaches the previous leader, which can forward its
- * requests. A forwarded client uses any node instead, and so does a client with proxies after an election.
+ * requests. A forwarded client uses any node instead, and so does a client with proxies after an
+ * election.
  */
 final class PartitionClient {
   private static final long METADATA_TIMEOUT_MILLIS = 500;
