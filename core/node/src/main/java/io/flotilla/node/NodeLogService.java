@@ -1,6 +1,7 @@
 package io.flotilla.node;
 
 import io.flotilla.common.log.BatchImport;
+import io.flotilla.common.log.Failover;
 import io.flotilla.common.log.ImportedBounds;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
@@ -54,6 +55,11 @@ record NodeLogService(
   @Override
   public PartitionService createMigratingService(MigratingClient client) {
     return forwarder.createMigratingService(client);
+  }
+
+  @Override
+  public @Nullable Failover findFailover(int partitionId) {
+    return forwarder.findFailover(partitionId);
   }
 
   @Override

@@ -4,9 +4,11 @@ import io.flotilla.common.log.BatchImport;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.ClusterView.Broker;
 import io.flotilla.common.log.Connectivity;
+import io.flotilla.common.log.Failover;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.MigratingClient;
 import io.flotilla.common.log.PartitionService;
 import io.flotilla.common.log.RedirectPolicy;
 import io.flotilla.common.log.ResolvedTopics;
@@ -133,6 +135,11 @@ final class InMemoryCluster implements TopicService {
 
   /** Of the connections whose requests are forwarded. */
   final List<RedirectPolicy> redirectPolicies = new CopyOnWriteArrayList<>();
+
+  final List<MigratingClient> migratingClients = new CopyOnWriteArrayList<>();
+
+  /** Applies to all partitions. */
+  volatile Failover failover;
 
   final AtomicInteger openedReaderCount = new AtomicInteger();
 
@@ -477,6 +484,17 @@ final class InMemoryCluster implements TopicService {
         } else {
           applyAppend(nodeId, partitionId, batch, callback);
         }
+      }
+
+      @Override
+      public PartitionService createMigratingService(MigratingClient client) {
+        migratingClients.add(client);
+        return this;
+      }
+
+      @Override
+      public Failover findFailover(int partitionId) {
+        return failover;
       }
 
       @Override

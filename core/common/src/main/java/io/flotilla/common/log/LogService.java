@@ -115,6 +115,14 @@ public interface LogService extends PartitionService {
   }
 
   /**
+   * Returns the recent failover of {@code partitionId}, after which a migrating service forwards
+   * idempotent appends. Thread-safe.
+   */
+  default @Nullable Failover findFailover(int partitionId) {
+    return null;
+  }
+
+  /**
    * Tells {@code listener} whether this node is in maintenance or at the end of its retirement. The
    * clients of forwarding services must then be redirected, and the operation waits for that.
    */

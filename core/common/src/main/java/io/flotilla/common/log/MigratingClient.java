@@ -10,5 +10,7 @@ import java.util.function.IntSupplier;
  *     it when its requests in flight have ended
  * @param connectionCount of all clients of the node, which determines the period of a {@link
  *     Failover}
+ * @param redirectListener runs when the connection's forwarding ends for all earlier failovers
  */
-public record MigratingClient(long clientKey, boolean followsHints, IntSupplier connectionCount) {}
+public record MigratingClient(
+    long clientKey, boolean followsHints, IntSupplier connectionCount, Runnable redirectListener) {}

@@ -1,5 +1,6 @@
 package io.flotilla.node.forward;
 
+import io.flotilla.common.log.Failover;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.MigratingClient;
@@ -9,6 +10,7 @@ import io.flotilla.common.log.RedirectPolicy;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Forwards the requests of this node's clients, and serves those of other nodes. A request travels
@@ -67,6 +69,11 @@ public final class Forwarder {
   /** Returns whether clients still send requests for partitions that this node has handed over. */
   public boolean hasMigratingClients() {
     return migration.handovers().hasMigratingClients();
+  }
+
+  /** See {@link LogService#findFailover}. */
+  public @Nullable Failover findFailover(int partitionId) {
+    return migration.failovers().findFailover(partitionId);
   }
 
   public ClientDrain getDrain() {

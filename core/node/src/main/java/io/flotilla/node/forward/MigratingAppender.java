@@ -302,7 +302,10 @@ final class MigratingAppender {
             }
             reportedRoute = findHint();
           }
-          case NOT_LEADER, FENCED_LEADER_EPOCH, OUTCOME_UNKNOWN -> getSchedule().endForwarding();
+          case NOT_LEADER, FENCED_LEADER_EPOCH, OUTCOME_UNKNOWN -> {
+            getSchedule().endForwarding();
+            client.redirectListener().run();
+          }
           default -> {}
         }
         if (reportedRoute != null) {

@@ -117,6 +117,14 @@ public final class ClientProfile {
     return software == Software.LIBRDKAFKA && request.version() >= FIRST_PRODUCE_VERSION_WITH_HINT;
   }
 
+  /**
+   * Returns whether a producer can be shown a node that forwards its appends as a leader. In other
+   * libraries, a consumer can share its routes.
+   */
+  boolean canUseProxy() {
+    return software == Software.JAVA || software == Software.LIBRDKAFKA;
+  }
+
   /** OUT_OF_ORDER_SEQUENCE_NUMBER stops a librdkafka producer for all its topics. */
   public boolean stopsAtSequenceGap() {
     return software == Software.LIBRDKAFKA;

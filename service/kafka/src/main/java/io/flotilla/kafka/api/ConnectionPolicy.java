@@ -1,9 +1,11 @@
 package io.flotilla.kafka.api;
 
 import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.Failover;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.MigratingClient;
 import io.flotilla.common.log.PartitionService;
+import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.RedirectPolicy;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
@@ -15,6 +17,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -75,6 +78,15 @@ public final class ConnectionPolicy implements RedirectPolicy {
 
   /** See {@link #hasSplitCalls}. */
   private volatile boolean splitCalls;
+
+  /** Of the latest batch or InitProducerId response. Confined to the event loop. */
+  private long producerId = RecordBatches.NO_PRODUCER_ID;
+
+  /** Appends are not forwarded for the failovers before this time. */
+  private volatile long redirectNanos = System.nanoTime() - Failover.MAX_PERIOD_NANOS;
+
+  /** Whether a Metadata response has named this node as a proxy. Confined to the event loop. */
+  private boolean namedAsProxy;
 
   private final PartitionCountFence countFence = new PartitionCountFence();
 
@@ -139,7 +151,10 @@ public final class ConnectionPolicy implements RedirectPolicy {
   /** Selects the mode of a Fetch or ListOffsets request. */
   Mode selectMode(Request request) {
     ClientProfile profile = request.client().profile;
-    return profile.needsSingleLeader(request) || wasShownSingleLeader(request)
+    // A librdkafka producer can query offsets, at the node that it takes for the leader.
+    return profile.needsSingleLeader(request)
+            || wasShownSingleLeader(request)
+            || (namedAsProxy && request.api() == Api.LIST_OFFSETS)
         ? Mode.FORWARD
         : Mode.REDIRECT;
   }
@@ -155,7 +170,39 @@ public final class ConnectionPolicy implements RedirectPolicy {
       return Mode.REDIRECT;
     }
     followsHints = profile.followsHintsOfAcknowledgments(request);
+    if (batch.length >= RecordBatches.HEADER_BYTES) {
+      producerId = RecordBatches.getProducerId(batch, 0);
+    }
     return failsAtRedirect ? Mode.FORWARD_UNTIL_SWITCH : Mode.MIGRATE;
+  }
+
+  public void recordProducerId(long producerId) {
+    this.producerId = producerId;
+  }
+
+  /**
+   * Returns the test for the partition IDs for which the response to a Metadata {@code request}
+   * names this node instead of the successor of a {@link Failover}, or null if there can be none.
+   */
+  public @Nullable IntPredicate selectProxiedPartitions(Request request, ClusterView view) {
+    if (producerId <= RecordBatches.NO_PRODUCER_ID
+        || !request.client().profile.canUseProxy()
+        || isUpgradePending(view)
+        || isLeaving(view)
+        || view.getConnectivity().isolated()) {
+      return null;
+    }
+    int connectionCount = backend.forwardingStatus().getConnectionCount();
+    long nowNanos = System.nanoTime();
+    return partitionId -> {
+      Failover failover = backend.logService().findFailover(partitionId);
+      boolean proxied =
+          failover != null
+              && failover.timeNanos() - redirectNanos > 0
+              && !failover.isDue(producerId, connectionCount, nowNanos);
+      namedAsProxy |= proxied;
+      return proxied;
+    };
   }
 
   private boolean wasShownSingleLeader(Request request) {
@@ -176,7 +223,10 @@ public final class ConnectionPolicy implements RedirectPolicy {
                 .logService()
                 .createMigratingService(
                     new MigratingClient(
-                        clientKey, followsHints, backend.forwardingStatus()::getConnectionCount));
+                        clientKey,
+                        followsHints,
+                        backend.forwardingStatus()::getConnectionCount,
+                        () -> redirectNanos = System.nanoTime()));
       }
       return migratingService;
     }

@@ -1,5 +1,7 @@
 package io.flotilla.kafka.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.ClusterView.Broker;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,9 @@ final class MetadataEncoding {
   private final OptionalInt singleLeaderId;
   private final byte[] prefix;
   private final Map<String, byte[]> topicsByName = new HashMap<>();
+
+  /** The position of each partition's leader ID in the encodings of {@link #topicsByName}. */
+  private final Map<String, int[]> leaderPositionsByName = new HashMap<>();
 
   /** The replica fields of a partition, by group ID and leader. */
   private final Long2ObjectMap<byte[]> replicaFields = new Long2ObjectOpenHashMap<>();
@@ -74,6 +80,33 @@ final class MetadataEncoding {
     ByteBuffer.wrap(bytes)
         .putInt(bytes.length - taggedFieldBytes - Integer.BYTES, authorizedOperations);
     return bytes;
+  }
+
+  /**
+   * Returns {@code encodedTopic}, or a copy that names {@code proxyId} as the leader of the
+   * partition IDs in {@code proxied}. Their epoch is one below the real one. So a client that knows
+   * the real leader ignores the entry, and the others take a later hint.
+   */
+  byte[] nameProxy(byte[] encodedTopic, Topic topic, int proxyId, IntPredicate proxied) {
+    int[] positions = requireNonNull(leaderPositionsByName.get(topic.name()));
+    ByteBuffer original = ByteBuffer.wrap(encodedTopic);
+    ByteBuffer copy = null;
+    for (int index = 0; index < positions.length; index++) {
+      int leaderId = original.getInt(positions[index]);
+      if (leaderId != Brokers.NO_NODE
+          && leaderId != proxyId
+          && proxied.test(topic.partitionIds()[index])) {
+        if (copy == null) {
+          copy = ByteBuffer.wrap(encodedTopic.clone());
+        }
+        copy.putInt(positions[index], proxyId);
+        if (version >= 7) {
+          int epochPosition = positions[index] + Integer.BYTES;
+          copy.putInt(epochPosition, original.getInt(epochPosition) - 1);
+        }
+      }
+    }
+    return copy == null ? encodedTopic : copy.array();
   }
 
   /** Not cached, because clients choose the names. */
@@ -152,8 +185,14 @@ final class MetadataEncoding {
       output.writeBoolean(OffsetsTopic.NAME.equals(name)); // Whether the topic is internal.
     }
     writer.writeArrayLength(partitionIds.length);
+    int[] leaderPositions = new int[partitionIds.length];
     for (int index = 0; index < partitionIds.length; index++) {
+      // The error code and the index precede the leader.
+      leaderPositions[index] = output.writerIndex() + Short.BYTES + Integer.BYTES;
       writePartition(output, index, view.findRoute(partitionIds[index]));
+    }
+    if (error == Errors.NONE) {
+      leaderPositionsByName.put(requireNonNull(name), leaderPositions);
     }
     if (version >= 8) {
       output.writeInt(AuthorizedOperations.OMITTED);

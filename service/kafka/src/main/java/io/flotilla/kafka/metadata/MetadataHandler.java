@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -244,6 +245,7 @@ public final class MetadataHandler implements ApiHandler {
     boolean refusing = !recent && !lookup.confirmed() && canRefuseTopics(request, body);
     boolean refused = false;
     List<MetadataRequestTopic> requestedTopics = body.topics();
+    IntPredicate proxied = request.client().policy.selectProxiedPartitions(request, lookup.view());
 
     List<byte[]> encodedTopics = new ArrayList<>(requestedTopics.size());
     // Without deduplication, a short request could ask for gigabytes.
@@ -269,7 +271,11 @@ public final class MetadataHandler implements ApiHandler {
         refused = true;
         encodedTopics.add(encodeMissingTopic(encoding, requested, lookup));
       } else if (includedNames.add(topic.name())) {
-        encodedTopics.add(encodeTopic(request, body, encoding, topic));
+        byte[] encoded = encodeTopic(request, body, encoding, topic);
+        encodedTopics.add(
+            proxied == null
+                ? encoded
+                : encoding.nameProxy(encoded, topic, backend.localNodeId(), proxied));
       }
     }
     if (refused

@@ -31,6 +31,7 @@ public final class InitProducerIdHandler implements ApiHandler {
             request.getConnection().closeAfterResponses();
             return;
           }
+          producerId.ifPresent(request.client().policy::recordProducerId);
           request.sendResponse(
               producerId.isPresent()
                   ? new InitProducerIdResponseData().setProducerId(producerId.getAsLong())

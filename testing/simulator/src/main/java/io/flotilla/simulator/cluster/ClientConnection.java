@@ -62,7 +62,10 @@ public final class ClientConnection {
           node.getLogService()
               .createMigratingService(
                   new MigratingClient(
-                      clientKey, /* followsHints= */ clientKey % 2 == 0, () -> CONNECTION_COUNT));
+                      clientKey,
+                      /* followsHints= */ clientKey % 2 == 0,
+                      () -> CONNECTION_COUNT,
+                      () -> {}));
     }
     return migratingService;
   }

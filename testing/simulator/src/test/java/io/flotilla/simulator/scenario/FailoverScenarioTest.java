@@ -198,6 +198,6 @@ final class FailoverScenarioTest extends ScenarioBase {
     return node.findNode()
         .getLogService()
         .createMigratingService(
-            new MigratingClient(7, /* followsHints= */ false, () -> CONNECTION_COUNT));
+            new MigratingClient(7, /* followsHints= */ false, () -> CONNECTION_COUNT, () -> {}));
   }
 }

@@ -362,6 +362,6 @@ final class MigrationScenarioTest extends ScenarioBase {
   private static PartitionService connect(SimulatedNode node, long key, boolean followsHints) {
     return node.findNode()
         .getLogService()
-        .createMigratingService(new MigratingClient(key, followsHints, () -> 1));
+        .createMigratingService(new MigratingClient(key, followsHints, () -> 1, () -> {}));
   }
 }
