@@ -4,7 +4,7 @@ import contextlib
 import resource
 
 from harness import wire
-from harness.drivers import start_java
+from harness.bench import NO_READERS, Bench
 from harness.librdkafka import RecordingProducer
 from harness.promise import check_equal, check_promise
 from harness.support import poll_until, wait_until
@@ -18,7 +18,7 @@ FORWARDED_APPENDS = 'flotilla_forwarded_appends_total{reason="migration"}'
 
 @contextlib.contextmanager
 def create_busy_cluster(cluster):
-    """Yields a partition of group 2. Idle connections to the other leader stand for the other clients."""
+    """Yields a partition of group 2. Idle connections to the proxy stand for other clients."""
     for node_id in NODE_IDS:
         cluster.get_node(node_id).flags["max-connections"] = 2 * CONNECTION_COUNT
     cluster.initialize(len(NODE_IDS), 2)
@@ -42,7 +42,9 @@ def get_end_offset(cluster, partition):
 
 
 def check_progress(cluster, partition, promise):
-    end_offset = wait_until("the partition has a leader", lambda: get_end_offset(cluster, partition), 30)
+    end_offset = wait_until(
+        "the partition has a leader", lambda: get_end_offset(cluster, partition), 30
+    )
     has_progress = poll_until(lambda: get_end_offset(cluster, partition) > end_offset + 50, 30)
     check_promise(has_progress, promise, has_progress)
 
@@ -70,18 +72,16 @@ def kill_proxy(cluster, partition):
     check_progress(cluster, partition, "appends after the failure of the proxy")
 
 
-def check_java_producer(cluster, finish_failover):
+def check_java_producers(cluster, finish_failover):
+    """A node with few clients tells some of them the successor at once."""
+    flags = f"--client stock --clients 20 --rate 400 --topic auth --partitions {len(PARTITIONS)}"
     with create_busy_cluster(cluster) as partition:
-        producer = start_java("NumberedProducer.java", cluster.get_bootstrap([cluster.get_leader(1).node_id]), "auth")
-        wait_until("the producer appends", lambda: cluster.count_records("auth") > 200, 60)
+        load = Bench(cluster, "java", f"{flags} --zipf 0 {NO_READERS}").wait_for_steady_phase()
         kill_leader(cluster, partition)
         finish_failover(cluster, partition)
-    producer.write_line()
-    results = [line.split() for line in producer.read_remaining_lines(60)]
-    check_equal([result for result in results if result[0] != "ok"], [])
-    for index in PARTITIONS:
-        numbers = [int(value) for _, value in sorted(wire.read_values(cluster, index).items())]
-        check_equal(numbers == list(range(index, len(results), len(PARTITIONS))), True)
+    phase = load.collect_phases()["steady"]
+    check_equal(phase["acknowledged_count"], phase["append_count"])
+    check_equal(load.is_history_valid(), True)
 
 
 def check_librdkafka_producer(cluster, finish_failover):
@@ -92,16 +92,16 @@ def check_librdkafka_producer(cluster, finish_failover):
     check_equal(producer.stop_load().find_violations(), [])
 
 
-def test_java_producer_switches_to_successor(cluster):
-    check_java_producer(cluster, check_switch_to_successor)
+def test_java_producers_switch_to_successor(cluster):
+    check_java_producers(cluster, check_switch_to_successor)
 
 
 def test_librdkafka_switches_to_successor(cluster):
     check_librdkafka_producer(cluster, check_switch_to_successor)
 
 
-def test_java_producer_loses_proxy(cluster):
-    check_java_producer(cluster, kill_proxy)
+def test_java_producers_lose_proxy(cluster):
+    check_java_producers(cluster, kill_proxy)
 
 
 def test_librdkafka_loses_proxy(cluster):

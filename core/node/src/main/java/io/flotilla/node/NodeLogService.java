@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The data interface of a node, composed of its append, read and producer ID parts. */
@@ -58,8 +59,8 @@ record NodeLogService(
   }
 
   @Override
-  public @Nullable Failover findFailover(int partitionId) {
-    return forwarder.findFailover(partitionId);
+  public void addFailoverListener(ObjIntConsumer<Failover> listener) {
+    forwarder.addFailoverListener(listener);
   }
 
   @Override

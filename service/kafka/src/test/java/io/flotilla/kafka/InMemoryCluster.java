@@ -35,6 +35,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -138,8 +139,7 @@ final class InMemoryCluster implements TopicService {
 
   final List<MigratingClient> migratingClients = new CopyOnWriteArrayList<>();
 
-  /** Applies to all partitions. */
-  volatile Failover failover;
+  private final List<ObjIntConsumer<Failover>> failoverListeners = new ArrayList<>();
 
   final AtomicInteger openedReaderCount = new AtomicInteger();
 
@@ -256,6 +256,11 @@ final class InMemoryCluster implements TopicService {
               new Route(partitionId, partition.route.leaderEpoch() + 1, GROUP_ID, nodeId);
           notifyReaders();
         });
+  }
+
+  void announceFailover(int partitionId, Failover failover) {
+    runOnNodeThread(
+        () -> failoverListeners.forEach(listener -> listener.accept(failover, partitionId)));
   }
 
   void publishView() {
@@ -493,8 +498,8 @@ final class InMemoryCluster implements TopicService {
       }
 
       @Override
-      public Failover findFailover(int partitionId) {
-        return failover;
+      public void addFailoverListener(ObjIntConsumer<Failover> listener) {
+        failoverListeners.add(listener);
       }
 
       @Override

@@ -36,14 +36,17 @@ class ProxyMetadataTest {
 
   @AutoClose private final TestServers servers = new TestServers();
   private final InMemoryCluster cluster = servers.cluster;
+  private int partitionId;
 
   @BeforeEach
   void replaceLeader() {
     Topic topic = cluster.createTopic("auth", 3);
-    cluster.moveLeader(topic.partitionIds()[1], 2);
+    partitionId = topic.partitionIds()[1];
+    cluster.moveLeader(partitionId, 2);
     cluster.runOnNodeThread(cluster::publishView);
     // With a time in the future, no producer becomes due during the test.
-    cluster.failover = new Failover(System.nanoTime() + TimeUnit.HOURS.toNanos(1));
+    cluster.announceFailover(
+        partitionId, new Failover(System.nanoTime() + TimeUnit.HOURS.toNanos(1)));
   }
 
   @ParameterizedTest
@@ -92,7 +95,8 @@ class ProxyMetadataTest {
   @Test
   void dueProducerIsShownSuccessor() throws IOException {
     RawClient client = connectProducer(JAVA);
-    cluster.failover = new Failover(System.nanoTime() - TimeUnit.SECONDS.toNanos(1));
+    cluster.announceFailover(
+        partitionId, new Failover(System.nanoTime() - TimeUnit.SECONDS.toNanos(1)));
 
     assertThat(listLeaders(client, 12)).isEqualTo(REAL_LEADERS);
   }
@@ -103,7 +107,7 @@ class ProxyMetadataTest {
     for (int count = 0; count < 300; count++) {
       servers.connectClient();
     }
-    cluster.failover = new Failover(System.nanoTime());
+    cluster.announceFailover(partitionId, new Failover(System.nanoTime()));
 
     cluster.migratingClients.getFirst().redirectListener().run();
 

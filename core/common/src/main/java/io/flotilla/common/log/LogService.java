@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,12 +116,10 @@ public interface LogService extends PartitionService {
   }
 
   /**
-   * Returns the recent failover of {@code partitionId}, after which a migrating service forwards
-   * idempotent appends. Thread-safe.
+   * Tells {@code listener} of each failover and its partition ID, before the view has the
+   * successor. A migrating service then forwards idempotent appends.
    */
-  default @Nullable Failover findFailover(int partitionId) {
-    return null;
-  }
+  default void addFailoverListener(ObjIntConsumer<Failover> listener) {}
 
   /**
    * Tells {@code listener} whether this node is in maintenance or at the end of its retirement. The

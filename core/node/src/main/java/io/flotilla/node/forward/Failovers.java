@@ -3,9 +3,12 @@ package io.flotilla.node.forward;
 import io.flotilla.common.log.Failover;
 import io.flotilla.common.log.Route;
 import io.flotilla.node.data.PartitionRouter;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions whose group has recently changed its leader, without a handover by this node. */
@@ -14,11 +17,13 @@ final class Failovers {
   private final Handovers handovers;
   private final LongSupplier clock;
 
-  /** By partition ID. Written by the node thread. */
-  private final Map<Integer, Failover> failovers = new ConcurrentHashMap<>();
+  private final List<ObjIntConsumer<Failover>> listeners = new ArrayList<>();
+
+  /** By partition ID. */
+  private final Int2ObjectMap<Failover> failovers = new Int2ObjectOpenHashMap<>();
 
   /** The time from which all entries of {@link #failovers} are expired. */
-  private volatile long expiryNanos;
+  private long expiryNanos;
 
   private Failovers(int localNodeId, Handovers handovers, LongSupplier clock) {
     this.localNodeId = localNodeId;
@@ -32,6 +37,10 @@ final class Failovers {
     var failovers = new Failovers(localNodeId, handovers, clock);
     router.addReplacementListener(failovers::recordReplacement);
     return failovers;
+  }
+
+  void addListener(ObjIntConsumer<Failover> listener) {
+    listeners.add(listener);
   }
 
   private void recordReplacement(Route previous, Route current) {
@@ -48,11 +57,13 @@ final class Failovers {
         && current.leaderNodeId() != previous.leaderNodeId()
         && !handedOver) {
       expiryNanos = nowNanos + Handovers.RETENTION_NANOS;
-      failovers.put(partitionId, new Failover(nowNanos));
+      var failover = new Failover(nowNanos);
+      failovers.put(partitionId, failover);
+      listeners.forEach(listener -> listener.accept(failover, partitionId));
     }
   }
 
-  /** Returns the failover of {@code partitionId}, if that is recent. Thread-safe. */
+  /** Returns the failover of {@code partitionId}, if that is recent. */
   @Nullable Failover findFailover(int partitionId) {
     Failover failover = failovers.get(partitionId);
     return failover == null || clock.getAsLong() - failover.timeNanos() >= Handovers.RETENTION_NANOS

@@ -10,7 +10,7 @@ import io.flotilla.common.log.RedirectPolicy;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Forwards the requests of this node's clients, and serves those of other nodes. A request travels
@@ -71,9 +71,9 @@ public final class Forwarder {
     return migration.handovers().hasMigratingClients();
   }
 
-  /** See {@link LogService#findFailover}. */
-  public @Nullable Failover findFailover(int partitionId) {
-    return migration.failovers().findFailover(partitionId);
+  /** See {@link LogService#addFailoverListener}. */
+  public void addFailoverListener(ObjIntConsumer<Failover> listener) {
+    migration.failovers().addListener(listener);
   }
 
   public ClientDrain getDrain() {

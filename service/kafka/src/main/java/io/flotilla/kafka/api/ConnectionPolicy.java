@@ -17,6 +17,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -184,7 +185,8 @@ public final class ConnectionPolicy implements RedirectPolicy {
    * Returns the test for the partition IDs for which the response to a Metadata {@code request}
    * names this node instead of the successor of a {@link Failover}, or null if there can be none.
    */
-  public @Nullable IntPredicate selectProxiedPartitions(Request request, ClusterView view) {
+  public @Nullable IntPredicate selectProxiedPartitions(
+      Request request, ClusterView view, IntFunction<@Nullable Failover> failovers) {
     if (producerId <= RecordBatches.NO_PRODUCER_ID
         || !request.client().profile.canUseProxy()
         || isUpgradePending(view)
@@ -195,7 +197,7 @@ public final class ConnectionPolicy implements RedirectPolicy {
     int connectionCount = backend.forwardingStatus().getConnectionCount();
     long nowNanos = System.nanoTime();
     return partitionId -> {
-      Failover failover = backend.logService().findFailover(partitionId);
+      Failover failover = failovers.apply(partitionId);
       boolean proxied =
           failover != null
               && failover.timeNanos() - redirectNanos > 0

@@ -43,6 +43,7 @@ public final class MetadataHandler implements ApiHandler {
   private final Backend backend;
   private final TopicResolver topicResolver;
   private final TopicAutoCreator autoCreator;
+  private final RecentFailovers failovers;
   private final Map<Variant, MetadataEncoding> encodingsByVariant = new HashMap<>();
   private @Nullable ClusterView encodedView;
 
@@ -50,6 +51,7 @@ public final class MetadataHandler implements ApiHandler {
     this.backend = backend;
     this.topicResolver = topicResolver;
     autoCreator = new TopicAutoCreator(backend);
+    failovers = RecentFailovers.create(backend);
   }
 
   @Override
@@ -245,7 +247,13 @@ public final class MetadataHandler implements ApiHandler {
     boolean refusing = !recent && !lookup.confirmed() && canRefuseTopics(request, body);
     boolean refused = false;
     List<MetadataRequestTopic> requestedTopics = body.topics();
-    IntPredicate proxied = request.client().policy.selectProxiedPartitions(request, lookup.view());
+    IntPredicate proxied =
+        failovers.isExpired()
+            ? null
+            : request
+                .client()
+                .policy
+                .selectProxiedPartitions(request, lookup.view(), failovers::findFailover);
 
     List<byte[]> encodedTopics = new ArrayList<>(requestedTopics.size());
     // Without deduplication, a short request could ask for gigabytes.
