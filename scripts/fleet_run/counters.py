@@ -13,6 +13,11 @@ NODE_COUNTERS = (
     "jvm_pause_seconds_total",
     "elections_total",
     "migration_redirects_total",
+    "forwarded_appends_total",
+    "append_latency_seconds_count",
+    "append_latency_seconds_sum",
+    "fsync_latency_seconds_count",
+    "fsync_latency_seconds_sum",
     "append_errors_total",
     "transfer_received_bytes_total",
 )

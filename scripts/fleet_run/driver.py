@@ -22,6 +22,7 @@ class Driver:
         self._admin_addresses = servers.list_seed_addresses(arguments, servers.ADMIN_PORT)
         self.admin = AdminClient(lambda: self._admin_addresses, tls_context=security.create_tls_context(arguments))
         self._phases = []
+        self._hold_start_time = 0
 
     def record_figures(self, **figures):
         self._phases[-1] |= figures
@@ -50,14 +51,15 @@ class Driver:
     def begin_phase(self, name):
         """Lets the current phase last for --phase-seconds, so that it holds a whole 10 s window."""
         if self._phases:
-            end_time = self._phases[-1]["start_time"] + self.arguments.phase_seconds
+            end_time = self._hold_start_time + self.arguments.phase_seconds
             wait_until("the phase has ended", lambda: self.get_status() and time.time() > end_time, 600, 0.5)
             self.record_figures(end_time=time.time())
         log_event(f"phase {name}")
         with open(self.directory / "phases", "a") as phase_file:
             print(name, file=phase_file)
         if name != "end":
-            self._phases.append({"name": name, "start_time": time.time()})
+            self._hold_start_time = time.time()
+            self._phases.append({"name": name, "start_time": self._hold_start_time})
             time.sleep(PHASE_DELAY_SECONDS)
 
     def run_operation(self, spec):
@@ -108,8 +110,14 @@ class Driver:
 
     def wait_for_failure(self, request):
         """The failure is the operator's, because it depends on the machines."""
-        self.begin_phase("failure")
-        return self.wait_until(f"a node is down; {request}", lambda: self.list_nodes("down"))
+        return self.wait_for_event("failure", f"a node is down; {request}", lambda: self.list_nodes("down"))
+
+    def wait_for_event(self, phase_name, description, get_result):
+        """Begins a phase that lasts for --phase-seconds after the operator has caused an event."""
+        self.begin_phase(phase_name)
+        result = self.wait_until(description, get_result)
+        self._hold_start_time = time.time()
+        return result
 
 
 def run_steady(driver):
@@ -145,6 +153,27 @@ def run_season(driver):
     driver.begin_phase("shrunk")
 
 
+def run_outages(driver):
+    zone = "zone-1"
+    driver.wait_for_event(
+        "zone-loss",
+        f"{zone} is down; cut it off",
+        lambda: all(node["zone"] != zone for node in driver.list_nodes("up", "degraded")),
+    )
+    driver.wait_for_event("zone-return", f"{zone} is up; reconnect it", lambda: not driver.list_nodes("down"))
+    terms = {group["id"]: group["term"] for group in driver.get_status()["groups"]}
+    driver.wait_for_event(
+        "power-loss",
+        "every group has a new leader; cut the power of all servers, and start them again",
+        lambda: all(group["leader"] and group["term"] > terms[group["id"]] for group in driver.get_status()["groups"]),
+    )
+
+
+def run_season_with_outages(driver):
+    run_season(driver)
+    run_outages(driver)
+
+
 def run_mass_failure(driver):
     driver.begin_phase("baseline")
     driver.grow_cluster()
@@ -161,7 +190,12 @@ def run_mass_failure(driver):
     )
 
 
-SCENARIOS = {"steady": run_steady, "season": run_season, "mass-failure": run_mass_failure}
+SCENARIOS = {
+    "steady": run_steady,
+    "season": run_season,
+    "season-with-outages": run_season_with_outages,
+    "mass-failure": run_mass_failure,
+}
 
 
 def run_scenario(arguments):
@@ -172,5 +206,4 @@ def run_scenario(arguments):
         SCENARIOS[arguments.scenario](driver)
     finally:
         driver.begin_phase("end")
-    arguments.failure_time = None
     report.print_report(arguments)

@@ -14,7 +14,18 @@ REQUEST_TIMEOUT_SECONDS = 10
 WAIT_TIMEOUT_SECONDS = 900
 
 
+_copy_directory = None
+
+
+def use_copies(directory):
+    """Reads the files of each machine from directory/HOST from now on."""
+    global _copy_directory
+    _copy_directory = directory
+
+
 def open_file(host, path):
+    if _copy_directory:
+        return open(_copy_directory / host / path, "rb")
     return urllib.request.urlopen(f"http://{host}:{FILE_PORT}/{path}", None, REQUEST_TIMEOUT_SECONDS)
 
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from harness.support import check_condition
 
-from fleet_run import files, security, servers
+from fleet_run import files, security, servers, usage
 
 
 def run_load(arguments):
@@ -32,6 +32,7 @@ def run_bench(arguments, common_flags):
     command += [f"--{name}={directory}/{name}" for name in ("history", "measurements", "phase-file", "stall-log")]
     with open(directory / "bench.log", "w") as log, open(directory / "phase-file", "w") as phase_file:
         process = subprocess.Popen(command, stdout=log, stderr=log)
+        servers.start_recording(arguments.directory / "usage.jsonl", usage.UsageSampler([process.pid]).take_sample)
         try:
             while process.poll() is None:
                 phases = files.fetch_text(arguments.driver, f"{arguments.run}/phases")

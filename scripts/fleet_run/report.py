@@ -9,7 +9,7 @@ from pathlib import Path
 from harness.support import check_condition
 from scenario.runner import print_table, run_flotilla
 
-from fleet_run import files, plot, stalls
+from fleet_run import breakdown, files, plot, stalls
 
 
 def merge_phases(arguments, measurements, names):
@@ -36,7 +36,8 @@ def compute_cores(machines, phase):
         selected = [sample for sample in samples if phase["start_time"] <= sample[0] <= phase["end_time"]]
         if len(selected) > 1:
             (start_time, first), (end_time, last) = selected[0], selected[-1]
-            cores += [(name, (last[name] - first[name]) / (end_time - start_time)) for name in first]
+            # The CPU time of a process restarts with it.
+            cores += [(name, max(last[name] - first[name], 0) / (end_time - start_time)) for name in first]
     return cores
 
 
@@ -93,6 +94,12 @@ def print_phases(arguments, phases):
 
     print_table(files.map_hosts(summarize_phase, phases, thread_count=4))
     print("Cores are the median and the maximum.", overall["reads"], overall["errors"][:3], flush=True)
+    breakdown.print_breakdown(
+        arguments,
+        phases,
+        dict(zip(arguments.generators, measurements)),
+        lambda selection, name: merge_phases(arguments, selection, [name]),
+    )
 
 
 def print_route_changes(arguments, phases):
@@ -133,6 +140,7 @@ def check_verification(arguments):
 
 def print_report(arguments):
     """on the driver's machine: prints the report of a finished run again"""
+    files.use_copies(arguments.copies)
     phases = json.loads((arguments.directory / arguments.run / "phases.json").read_text())
     if arguments.failure_time:
         print_route_changes(arguments, phases)

@@ -11,7 +11,7 @@ from pathlib import Path
 from harness.launcher import Launcher
 from harness.support import check_condition
 
-from fleet_run import counters, files, routes, security
+from fleet_run import counters, files, routes, security, usage
 
 KAFKA_PORT, PEER_PORT, ADMIN_PORT = 9092, 9440, 9640
 SEED_COUNT = 3
@@ -39,8 +39,8 @@ def start_recording(path, take_sample):
 
 
 def record_samples(path, take_sample):
-    """Appends the Unix time and the values by name once per second, forever."""
-    with open(path, "w", buffering=1) as output:
+    """Appends the Unix time and the values by name once per second, forever, also after a restart."""
+    with open(path, "a", buffering=1) as output:
         while True:
             print(json.dumps([time.time(), take_sample()]), file=output)
             time.sleep(1 - time.time() % 1)
@@ -90,6 +90,8 @@ def run_servers(arguments):
         log_link.symlink_to(f"node-{min(processes)}.log")
         node_counters = counters.NodeCounters(arguments.host, ADMIN_PORT, security.create_tls_context(arguments))
         start_recording(arguments.directory / "node-counters.jsonl", node_counters.take_sample)
+        sampler = usage.UsageSampler([process.pid for process in processes.values()])
+        start_recording(arguments.directory / "usage.jsonl", sampler.take_sample)
         record_samples(
             arguments.directory / "nodes.jsonl",
             lambda: {node_id: measure_process(process.pid) for node_id, process in processes.items()},

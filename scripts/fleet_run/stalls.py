@@ -51,7 +51,7 @@ def print_counters(samples: list[tuple[str, Any]], phase: Record) -> None:
     for name, values in values_by_name.items():
         value, host, seconds = max(values)
         total = "" if name.endswith("_ms") else f" of {sum(entry[0] for entry in values):g}"
-        if value > 0:
+        if value > 0 and not name.endswith(("_count", "_sum")):
             texts.append(f"{name} {value:g}{total} ({host} +{seconds:.0f}s)")
     print("  peaks:", "; ".join(texts))
 
