@@ -1,6 +1,7 @@
 """Collects the measurements, the CPU times and the verification results of all machines."""
 
 import collections
+import itertools
 import json
 import statistics
 import tempfile
@@ -35,9 +36,11 @@ def compute_cores(machines, phase):
     for samples in machines:
         selected = [sample for sample in samples if phase["start_time"] <= sample[0] <= phase["end_time"]]
         if len(selected) > 1:
-            (start_time, first), (end_time, last) = selected[0], selected[-1]
-            # The CPU time of a process restarts with it.
-            cores += [(name, max(last[name] - first[name], 0) / (end_time - start_time)) for name in first]
+            duration = selected[-1][0] - selected[0][0]
+            for name in selected[0][1]:
+                # The CPU time of a process restarts with it.
+                changes = (max(later[name] - earlier[name], 0) for (_, earlier), (_, later) in itertools.pairwise(selected))
+                cores.append((name, sum(changes) / duration))
     return cores
 
 

@@ -30,7 +30,7 @@ def read_threads(process_ids: Iterable[int]) -> dict[str, tuple[str, int, int]]:
         for task in Path(f"/proc/{process_id}/task").glob("*"):
             try:
                 running_nanos, queued_nanos, _ = map(int, (task / "schedstat").read_text().split())
-                name = re.sub(r"[-#]?\d+$", "", (task / "comm").read_text().strip())
+                name = re.sub(r"(-\d*)+$|#\d+$", "", (task / "comm").read_text().strip())
             except (OSError, ValueError):  # The thread has exited.
                 continue
             threads[task.name] = (name, running_nanos, queued_nanos)
