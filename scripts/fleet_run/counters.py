@@ -5,7 +5,16 @@ import re
 import ssl
 from pathlib import Path
 
-TCP_COUNTERS = ("RetransSegs", "TCPTimeouts", "TCPSynRetrans", "ListenDrops", "PassiveOpens", "ActiveOpens")
+TCP_COUNTERS = (
+    "InSegs",
+    "OutSegs",
+    "RetransSegs",
+    "TCPTimeouts",
+    "TCPSynRetrans",
+    "ListenDrops",
+    "PassiveOpens",
+    "ActiveOpens",
+)
 RECEIVE_DROP_INDEX, SEND_DROP_INDEX = 3, 11
 STEAL_INDEX = 8
 HISTOGRAMS = ("append_latency", "read_latency", "seal_duration", "node_task_duration", "fsync_latency")
@@ -16,6 +25,7 @@ NODE_COUNTERS = (
     "forwarded_appends_total",
     "append_latency_seconds_count",
     "append_latency_seconds_sum",
+    "read_latency_seconds_count",
     "fsync_latency_seconds_count",
     "fsync_latency_seconds_sum",
     "append_errors_total",
