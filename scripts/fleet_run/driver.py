@@ -1,6 +1,7 @@
 """The operator of a run: initializes the cluster, names the phases and submits the operations."""
 
 import json
+import statistics
 import time
 
 from harness.admin import FINAL_STATES, AdminClient
@@ -124,12 +125,17 @@ def run_steady(driver):
     driver.begin_phase("baseline")
 
 
-def run_season(driver):
-    """Needs two spare nodes beyond those of the added groups."""
+def run_growth(driver):
     driver.run_operation({"type": "rebalance"})
     driver.begin_phase("baseline")
     added_node_ids = driver.grow_cluster()
     driver.begin_phase("grown")
+    return added_node_ids
+
+
+def run_season(driver):
+    """Needs two spare nodes beyond those of the added groups."""
+    added_node_ids = run_growth(driver)
     status = driver.get_status()
     leader_id = next(
         group["leader"]
@@ -154,7 +160,9 @@ def run_season(driver):
 
 
 def run_outages(driver):
-    zone = "zone-1"
+    status = driver.get_status()
+    leader_ids = {group["leader"] for group in status["groups"]}
+    zone = statistics.mode(node["zone"] for node in status["nodes"] if node["id"] in leader_ids)
     driver.wait_for_event(
         "zone-loss",
         f"{zone} is down; cut it off",
@@ -192,6 +200,7 @@ def run_mass_failure(driver):
 
 SCENARIOS = {
     "steady": run_steady,
+    "growth": run_growth,
     "season": run_season,
     "season-with-outages": run_season_with_outages,
     "mass-failure": run_mass_failure,
