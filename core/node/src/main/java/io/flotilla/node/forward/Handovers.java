@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The partitions that this node has recently given up in a leadership transfer or a move. */
 final class Handovers {
   /** Every client has been told the new leader by then, if it has sent a request. */
-  static final long MIGRATION_NANOS = SECONDS.toNanos(Long.getLong("flotilla.migration", 20));
+  static final long MIGRATION_NANOS = SECONDS.toNanos(20);
 
   private static final long MIN_MIGRATION_NANOS = SECONDS.toNanos(1);
 
@@ -21,7 +21,7 @@ final class Handovers {
   private static final long CLIENT_INTERVAL_NANOS = SECONDS.toNanos(1) / 10;
 
   /** From this age on, no request is forwarded. */
-  static final long RETENTION_NANOS = MIGRATION_NANOS + SECONDS.toNanos(4);
+  static final long RETENTION_NANOS = SECONDS.toNanos(24);
 
   /** Without a request for this long, the clients count as migrated. */
   static final long IDLE_NANOS = SECONDS.toNanos(1);

@@ -26,11 +26,6 @@ final class TickSchedule {
 
   private static final long NO_TICK = -1;
 
-  /** Pairs of the tail interval and the least tick interval in milliseconds, for 5 s each. */
-  private static final String[] VARIANTS = System.getProperty("flotilla.ticks", "3:0").split(",");
-
-  private long tailIntervalNanos = TAIL_INTERVAL_NANOS;
-
   /** By the index of the loop. */
   private final LongList finishedTicks = new LongArrayList();
 
@@ -53,13 +48,7 @@ final class TickSchedule {
   }
 
   void setSyncLatency(long latencyNanos) {
-    String variant = VARIANTS[(int) (System.currentTimeMillis() / 5000 % VARIANTS.length)];
-    int separator = variant.indexOf(':');
-    tailIntervalNanos = Integer.parseInt(variant, 0, separator, 10) * 1_000_000L;
-    intervalNanos =
-        Math.max(
-            Integer.parseInt(variant, separator + 1, variant.length(), 10) * 1_000_000L,
-            Math.min(MIN_INTERVAL_NANOS + latencyNanos, MAX_INTERVAL_NANOS));
+    intervalNanos = Math.min(MIN_INTERVAL_NANOS + latencyNanos, MAX_INTERVAL_NANOS);
   }
 
   /** Returns the time until the loop has a tick to finish, or 0 if it has one now. */
@@ -68,7 +57,7 @@ final class TickSchedule {
     if (lateNanos >= 0) {
       currentTick++;
       nextTickNanos = (lateNanos < intervalNanos ? nextTickNanos : nowNanos) + intervalNanos;
-      if (nowNanos - tailTickNanos >= tailIntervalNanos) {
+      if (nowNanos - tailTickNanos >= TAIL_INTERVAL_NANOS) {
         tailTick = currentTick;
         tailTickNanos = nowNanos;
       }
