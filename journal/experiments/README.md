@@ -33,6 +33,7 @@ Measurements, tuning attempts, test campaigns and reviews.
 - [Review of the second release](review-of-the-second-release.md)
 - [A secure season through a zone outage, a killed leader, a surge and a flood](season-through-faults.md)
 - [The secure season at 400,000 appends/s on separate machines](secure-season-on-a-fleet.md)
+- [Where the time of the season goes](where-the-time-goes.md)
 - [The stalls of the fleet, reproduced on jittery links](stalls-on-jittery-links.md)
 - [1,000 real nodes that grow by 100 and lose a tenth](thousand-nodes.md)
 - [Surges and floods, before and after the append window and the clients' shares](surges-and-floods.md)

@@ -314,7 +314,7 @@ public final class Node {
         .getRoutes()
         .addListener(
             routes -> routes.forEach(route -> router.handleRouteChange(route.partitionId())));
-    router.addHandoverListener(_ -> reporter.requestReport());
+    router.addHandoverListener((_, _) -> reporter.requestReport());
     context.getStore().setCorruptionListener(this::repairSegment);
     host.start(storage, this::createGroup, reporter::requestReport);
     host.getDiskVerifier().start(host::listReplicas, getTopicService());

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,12 @@ public final class PartitionRouter {
 
   private final List<IntConsumer> changeListeners = new ArrayList<>();
   private final List<IntConsumer> routeListeners = new ArrayList<>();
-  private final List<IntConsumer> handoverListeners = new ArrayList<>();
+  private final List<ObjIntConsumer<HandoverCause>> handoverListeners = new ArrayList<>();
+
+  public enum HandoverCause {
+    LEADERSHIP_TRANSFER,
+    MOVE
+  }
 
   /** Finds the local replica of a group. */
   public interface ReplicaLookup {
@@ -55,14 +61,14 @@ public final class PartitionRouter {
     routeTable.addReplacementListener(listener);
   }
 
-  public void addHandoverListener(IntConsumer listener) {
+  public void addHandoverListener(ObjIntConsumer<HandoverCause> listener) {
     handoverListeners.add(listener);
   }
 
   /** Precedes {@link #clearServingGroup} in a leadership transfer or a move. */
-  public void announceHandover(int partitionId, ServingGroup group) {
+  public void announceHandover(int partitionId, ServingGroup group, HandoverCause cause) {
     if (group.equals(servingGroups.get(partitionId))) {
-      handoverListeners.forEach(listener -> listener.accept(partitionId));
+      handoverListeners.forEach(listener -> listener.accept(cause, partitionId));
     }
   }
 

@@ -50,7 +50,7 @@ final class Failovers {
     }
     int partitionId = current.partitionId();
     boolean handedOver =
-        previous.leaderNodeId() == localNodeId && handovers.findHandoverNanos(partitionId) != null;
+        previous.leaderNodeId() == localNodeId && handovers.findHandover(partitionId) != null;
     if (current.leaderNodeId() == localNodeId) {
       failovers.remove(partitionId);
     } else if (current.groupId() == previous.groupId()

@@ -36,7 +36,8 @@ public final class Forwarder {
     lookups = new LookupForwarder(context);
     polls = new PollClient(context, ReadServer.start(context, resources));
     drain = new ClientDrain(context::getNanoTime);
-    Handovers handovers = Handovers.create(context.router(), context::getNanoTime);
+    Handovers handovers =
+        Handovers.create(context.router(), context::getNanoTime, drain::isLeaving);
     migration =
         new MigrationContext(
             context,

@@ -3,14 +3,19 @@ package io.flotilla.node.forward;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.node.data.PartitionRouter;
+import io.flotilla.node.data.PartitionRouter.HandoverCause;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions that this node has recently given up in a leadership transfer or a move. */
 final class Handovers {
-  /** Every client has been told the new leader by then, if it has sent a request. */
+  /** {@code migrationNanos} is the time of the {@link MigrationClock}. */
+  record Handover(long timeNanos, long migrationNanos) {}
+
+  /** Every client has been told the new leader at this age, if it has sent a request. */
   static final long MIGRATION_NANOS = SECONDS.toNanos(20);
 
   private static final long MIN_MIGRATION_NANOS = SECONDS.toNanos(1);
@@ -27,9 +32,10 @@ final class Handovers {
   static final long IDLE_NANOS = SECONDS.toNanos(1);
 
   private final LongSupplier clock;
+  private final MigrationClock migrationClock;
 
-  /** The times of the handovers by partition ID, oldest first. */
-  private final SequencedMap<Integer, Long> handoverNanos = new LinkedHashMap<>();
+  /** By partition ID, oldest first. */
+  private final SequencedMap<Integer, Handover> handovers = new LinkedHashMap<>();
 
   private boolean requestReceived;
   private long idleDeadlineNanos;
@@ -39,26 +45,30 @@ final class Handovers {
 
   private long clientCount;
 
-  private Handovers(LongSupplier clock) {
+  private Handovers(LongSupplier clock, BooleanSupplier leaving) {
     this.clock = clock;
+    migrationClock = new MigrationClock(clock, leaving);
     idleDeadlineNanos = clock.getAsLong();
   }
 
-  static Handovers create(PartitionRouter router, LongSupplier clock) {
-    var handovers = new Handovers(clock);
+  static Handovers create(PartitionRouter router, LongSupplier clock, BooleanSupplier leaving) {
+    var handovers = new Handovers(clock, leaving);
     router.addHandoverListener(handovers::recordHandover);
     return handovers;
   }
 
-  private void recordHandover(int partitionId) {
+  private void recordHandover(HandoverCause cause, int partitionId) {
     long nowNanos = clock.getAsLong();
     if (!hasMigratingClients()) {
       migrationIndex++;
-      clientCount = 0;
+      setClientCount(0);
     }
-    handoverNanos.putLast(partitionId, nowNanos);
-    while (nowNanos - handoverNanos.firstEntry().getValue() >= RETENTION_NANOS) {
-      handoverNanos.pollFirstEntry();
+    if (cause == HandoverCause.LEADERSHIP_TRANSFER) {
+      migrationClock.recordTransfer();
+    }
+    handovers.putLast(partitionId, new Handover(nowNanos, migrationClock.getNanoTime()));
+    while (getAgeNanos(handovers.firstEntry().getValue()) >= RETENTION_NANOS) {
+      handovers.pollFirstEntry();
     }
     if (requestReceived) {
       requestReceived = false;
@@ -66,10 +76,15 @@ final class Handovers {
     }
   }
 
-  /** Returns the time of the handover of {@code partitionId}, if that is recent. */
-  @Nullable Long findHandoverNanos(int partitionId) {
-    Long nanos = handoverNanos.isEmpty() ? null : handoverNanos.get(partitionId);
-    return nanos == null || clock.getAsLong() - nanos >= RETENTION_NANOS ? null : nanos;
+  /** Returns the handover of {@code partitionId}, if that is recent. */
+  @Nullable Handover findHandover(int partitionId) {
+    Handover handover = handovers.isEmpty() ? null : handovers.get(partitionId);
+    return handover == null || getAgeNanos(handover) >= RETENTION_NANOS ? null : handover;
+  }
+
+  /** Returns the age on the {@link MigrationClock}. */
+  long getAgeNanos(Handover handover) {
+    return migrationClock.getNanoTime() - handover.migrationNanos();
   }
 
   /** A node that has had no client request since its previous handover waits for none. */
@@ -84,12 +99,17 @@ final class Handovers {
   long recordMigratingClient(long previousIndex) {
     idleDeadlineNanos = clock.getAsLong() + IDLE_NANOS;
     if (previousIndex != migrationIndex) {
-      clientCount++;
+      setClientCount(clientCount + 1);
     }
     return migrationIndex;
   }
 
-  /** Returns the time after a handover by which each client is due, also without a permit. */
+  private void setClientCount(long count) {
+    clientCount = count;
+    migrationClock.setRequiredPeriod(count * CLIENT_INTERVAL_NANOS);
+  }
+
+  /** Returns the age of a handover by which each client is due, also without a permit. */
   long getPeriodNanos() {
     return Math.clamp(clientCount * CLIENT_INTERVAL_NANOS, MIN_MIGRATION_NANOS, MIGRATION_NANOS);
   }

@@ -9,6 +9,7 @@ import io.flotilla.common.log.MigratingClient;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.RedirectPolicy;
 import io.flotilla.common.log.Route;
+import io.flotilla.node.forward.Handovers.Handover;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -139,7 +140,7 @@ final class MigratingAppender {
     }
 
     private boolean canForward() {
-      return migration.handovers().findHandoverNanos(partitionId) != null || findFailover() != null;
+      return migration.handovers().findHandover(partitionId) != null || findFailover() != null;
     }
 
     /** Outcomes can be unknown in a failover, so only sequences keep the order. */
@@ -181,11 +182,11 @@ final class MigratingAppender {
     }
 
     private void forwardAppend(LocalAppend append) {
-      Long handoverNanos = migration.handovers().findHandoverNanos(partitionId);
+      Handover handover = migration.handovers().findHandover(partitionId);
       // A client that connects after the handover, or returns after its redirect, delays no stop.
-      if (handoverNanos != null
-          && handoverNanos - creationNanos >= 0
-          && !getSchedule().hasRedirected(handoverNanos)) {
+      if (handover != null
+          && handover.timeNanos() - creationNanos >= 0
+          && !getSchedule().hasRedirected(handover.timeNanos())) {
         migrationIndex = migration.handovers().recordMigratingClient(migrationIndex);
       }
       if (pipeline == null) {
@@ -213,16 +214,15 @@ final class MigratingAppender {
     }
 
     private boolean isDue() {
-      Long handoverNanos = migration.handovers().findHandoverNanos(partitionId);
-      return !isAwaitingFailoverTurn()
-          && (handoverNanos == null || getSchedule().isDue(handoverNanos));
+      Handover handover = migration.handovers().findHandover(partitionId);
+      return !isAwaitingFailoverTurn() && (handover == null || getSchedule().isDue(handover));
     }
 
     @Override
     public boolean shouldRedirect(int partitionId) {
-      Long handoverNanos = migration.handovers().findHandoverNanos(partitionId);
+      Handover handover = migration.handovers().findHandover(partitionId);
       return !isAwaitingFailoverTurn()
-          && (handoverNanos == null || getSchedule().shouldRedirect(handoverNanos));
+          && (handover == null || getSchedule().shouldRedirect(handover));
     }
 
     @Override
@@ -235,8 +235,8 @@ final class MigratingAppender {
       if (isAwaitingFailoverTurn()) {
         return AppendAttempt.Purpose.FAILOVER;
       }
-      Long handoverNanos = migration.handovers().findHandoverNanos(partitionId);
-      return handoverNanos != null && getSchedule().needsPermit(handoverNanos)
+      Handover handover = migration.handovers().findHandover(partitionId);
+      return handover != null && getSchedule().needsPermit(handover)
           ? AppendAttempt.Purpose.PERMIT_REQUEST
           : AppendAttempt.Purpose.MIGRATION;
     }

@@ -3,6 +3,7 @@ package io.flotilla.node.forward;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.log.Failover;
+import io.flotilla.node.forward.Handovers.Handover;
 
 /**
  * Decides when one connection learns the new leaders: at its own point of the migration period, or
@@ -39,7 +40,7 @@ final class RedirectSchedule {
     this.minForwardingNanos = minForwardingNanos;
     this.followsHints = followsHints;
     phase = Failover.computePhase(seed);
-    dueNanos = getNanoTime() - 2 * Handovers.RETENTION_NANOS;
+    dueNanos = getNanoTime() - 2 * MigrationClock.MAX_SLOWDOWN * Handovers.RETENTION_NANOS;
     forwardingEndNanos = dueNanos;
     redirectNanos = dueNanos;
   }
@@ -66,40 +67,40 @@ final class RedirectSchedule {
   }
 
   /** Returns whether the client may connect to the new leader now. */
-  boolean isDue(long handoverNanos) {
-    long nowNanos = getNanoTime();
+  boolean isDue(Handover handover) {
+    Handovers handovers = migration.handovers();
     // The period grows with the number of clients, so the decision is stored.
-    if (dueNanos - handoverNanos < 0
-        && nowNanos - handoverNanos >= (long) (phase * migration.handovers().getPeriodNanos())) {
-      dueNanos = nowNanos;
+    if (dueNanos - handover.timeNanos() < 0
+        && handovers.getAgeNanos(handover) >= (long) (phase * handovers.getPeriodNanos())) {
+      dueNanos = getNanoTime();
     }
-    return dueNanos - handoverNanos >= 0;
+    return dueNanos - handover.timeNanos() >= 0;
   }
 
   /** Permits that are not used at once would make their clients connect together. */
-  boolean needsPermit(long handoverNanos) {
-    return getNanoTime() - handoverNanos >= minForwardingNanos && !isDue(handoverNanos);
+  boolean needsPermit(Handover handover) {
+    return getNanoTime() - handover.timeNanos() >= minForwardingNanos && !isDue(handover);
   }
 
   /** Returns whether a request gets an error instead of being forwarded. */
-  boolean shouldRedirect(long handoverNanos) {
+  boolean shouldRedirect(Handover handover) {
     long nowNanos = getNanoTime();
     if (followsHints
         && migration.drain().isLeaving()
-        && isDue(handoverNanos)
+        && isDue(handover)
         && nowNanos - dueNanos >= LEAVING_HINT_PERIOD_NANOS) {
       endForwarding();
     }
-    if (hasEndedForwarding(handoverNanos)) {
+    if (hasEndedForwarding(handover.timeNanos())) {
       return true;
     }
-    if (nowNanos - handoverNanos < minForwardingNanos) {
+    if (nowNanos - handover.timeNanos() < minForwardingNanos) {
       return false;
     }
     return followsHints
-        ? nowNanos - handoverNanos - MIN_HINT_PERIOD_NANOS
+        ? migration.handovers().getAgeNanos(handover) - MIN_HINT_PERIOD_NANOS
             >= (long) (phase * (Handovers.RETENTION_NANOS - MIN_HINT_PERIOD_NANOS))
-        : isDue(handoverNanos);
+        : isDue(handover);
   }
 
   private long getNanoTime() {

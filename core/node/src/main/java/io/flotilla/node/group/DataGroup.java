@@ -14,6 +14,7 @@ import io.flotilla.node.append.ProducerLimiter;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.data.GroupCommandClient;
 import io.flotilla.node.data.PartitionRouter;
+import io.flotilla.node.data.PartitionRouter.HandoverCause;
 import io.flotilla.node.data.SegmentReads;
 import io.flotilla.node.data.ServingGroup;
 import io.flotilla.node.move.ActivationSender;
@@ -303,7 +304,9 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
     drivers.adoption.stop();
     drivers = null;
     if (context.getNanoTime() - transferDeadlineNanos < 0) {
-      state.getPartitions().forEach(owned -> router.announceHandover(owned.getPartitionId(), this));
+      for (OwnedPartition owned : state.getPartitions()) {
+        router.announceHandover(owned.getPartitionId(), this, HandoverCause.LEADERSHIP_TRANSFER);
+      }
     }
     state.getPartitions().forEach(owned -> router.clearServingGroup(owned.getPartitionId(), this));
     appends.handleLeadershipLoss();
@@ -495,7 +498,7 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
       if (state.findPartition(partitionId) == null || state.getRecovery().isSuspended()) {
         if (state.getMoveTable().getUndeliveredHandoffs().keySet().stream()
             .anyMatch(move -> move.partitionId() == partitionId)) {
-          router.announceHandover(partitionId, this);
+          router.announceHandover(partitionId, this, HandoverCause.MOVE);
         }
         router.clearServingGroup(partitionId, this);
       } else {

@@ -146,6 +146,63 @@ final class MigrationScenarioTest extends ScenarioBase {
   }
 
   @Test
+  void manyClientsOfMoveAreRedirectedOverLongerPeriod() {
+    startMoveWithoutPermits(900);
+
+    runWithoutPermits(ofSeconds(20));
+    assertThat(redirectNanos).hasSizeBetween(200, 400);
+
+    runWithoutPermits(ofSeconds(42));
+    assertThat(redirectNanos).hasSize(900);
+  }
+
+  @Test
+  void manyClientsOfTransferAreRedirectedWithinTheShortPeriod() {
+    startClients(other, oldLeader, newLeader, 900);
+    cluster.transferLeadership(SOURCE, newLeader);
+
+    for (int step = 0; step < 2100; step++) {
+      connectClients(newLeader, 2);
+      cluster.runFor(ofMillis(10));
+    }
+
+    assertThat(redirectNanos).hasSize(900);
+  }
+
+  @Test
+  void shutdownAfterMoveRedirectsTheRemainingClientsEvenly() {
+    startMoveWithoutPermits(900);
+    runWithoutPermits(ofSeconds(15));
+    int previousCount = redirectNanos.size();
+    var finalCount = new CompletableFuture<Integer>();
+
+    oldLeader.findNode().shutDown(() -> finalCount.complete(redirectNanos.size()));
+
+    runWithoutPermits(ofSeconds(2));
+    assertThat(redirectNanos.size() - previousCount).isBetween(40, 140);
+    runWithoutPermits(ofSeconds(17));
+    assertThat(finalCount).isCompletedWithValue(900);
+  }
+
+  /** Returns at the first redirect. */
+  private void startMoveWithoutPermits(int clientCount) {
+    startClients(other, oldLeader, cluster.waitForLeader(DESTINATION), clientCount);
+    cluster.submitOperation(
+        new OperationSpec.Move(List.of("other:0", "other:1", "other:2"), DESTINATION));
+    while (redirectNanos.isEmpty()) {
+      runWithoutPermits(ofMillis(10));
+    }
+  }
+
+  /** The connections of other clients use up the permits of the destination. */
+  private void runWithoutPermits(Duration duration) {
+    for (long step = 0; step < duration.toMillis() / 10; step++) {
+      connectClients(cluster.waitForLeader(DESTINATION), 2);
+      cluster.runFor(ofMillis(10));
+    }
+  }
+
+  @Test
   void replacementFinishesWhenTheClientsHaveLeft() {
     SimulatedNode spare = cluster.addNodes(1).getFirst();
     startClients(other, oldLeader, spare, 1000);
