@@ -18,11 +18,13 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
@@ -69,14 +71,26 @@ record TlsMaterial(
   static TlsMaterial createVerified(TlsFiles files, Contents contents, String advertisedHost)
       throws IOException {
     try {
+      List<X509Certificate> chain = Certificates.parsePem(contents.certificates());
+      PrivateKey key = Pkcs8Keys.findKey(contents.key(), chain.getFirst());
+      Supplier<SslContextBuilder> serverBuilder =
+          () ->
+              key == null
+                  ? SslContextBuilder.forServer(
+                      openText(contents.certificates()), openText(contents.key()))
+                  : SslContextBuilder.forServer(key, chain);
+      SslContextBuilder clientBuilder =
+          key == null
+              ? SslContextBuilder.forClient()
+                  .keyManager(openText(contents.certificates()), openText(contents.key()))
+              : SslContextBuilder.forClient().keyManager(key, chain);
       var material =
           new TlsMaterial(
-              Certificates.parsePem(contents.certificates()),
+              chain,
               Certificates.parsePem(contents.authorities()),
-              createServerContext(contents, ClientAuth.OPTIONAL),
-              createServerContext(contents, ClientAuth.REQUIRE),
-              SslContextBuilder.forClient()
-                  .keyManager(openText(contents.certificates()), openText(contents.key()))
+              createServerContext(serverBuilder.get(), contents, ClientAuth.OPTIONAL),
+              createServerContext(serverBuilder.get(), contents, ClientAuth.REQUIRE),
+              clientBuilder
                   .trustManager(openText(contents.authorities()))
                   .endpointIdentificationAlgorithm("HTTPS")
                   .protocols("TLSv1.3")
@@ -111,9 +125,9 @@ record TlsMaterial(
     return CertificateIdentity.parseChain(chain, authorities);
   }
 
-  private static SslContext createServerContext(Contents contents, ClientAuth clientAuth)
-      throws SSLException {
-    return SslContextBuilder.forServer(openText(contents.certificates()), openText(contents.key()))
+  private static SslContext createServerContext(
+      SslContextBuilder builder, Contents contents, ClientAuth clientAuth) throws SSLException {
+    return builder
         .trustManager(openText(contents.authorities()))
         .clientAuth(clientAuth)
         .protocols("TLSv1.3", "TLSv1.2")

@@ -8,9 +8,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
+import org.bouncycastle.asn1.sec.ECPrivateKey;
+import org.bouncycastle.asn1.sec.SECObjectIdentifiers;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,6 +65,30 @@ class NodeTlsTest {
         new TlsFiles(files.caFile(), directory.resolve("absent"), files.keyFile()),
         HOST,
         "absent cannot be read");
+  }
+
+  @Test
+  void jdkReadsPkcs8KeyAndNettyReadsOtherForms() throws Exception {
+    X509Certificate certificate =
+        Certificates.parsePem(Files.readString(files.certificateFile())).getFirst();
+    PrivateKey key = Pkcs8Keys.findKey(Files.readString(files.keyFile()), certificate);
+    assertThat(key).isNotNull();
+    var sec1Key =
+        new ECPrivateKey(
+            /* orderBitLength= */ 256,
+            ((java.security.interfaces.ECPrivateKey) key).getS(),
+            SubjectPublicKeyInfo.getInstance(certificate.getPublicKey().getEncoded())
+                .getPublicKeyData(),
+            SECObjectIdentifiers.secp256r1);
+    String sec1Text =
+        "-----BEGIN EC PRIVATE KEY-----\n%s\n-----END EC PRIVATE KEY-----\n"
+            .formatted(Base64.getMimeEncoder().encodeToString(sec1Key.getEncoded()));
+    Files.writeString(files.keyFile(), sec1Text);
+
+    assertThat(Pkcs8Keys.findKey(sec1Text, certificate)).isNull();
+    try (NodeTls tls = NodeTls.start(files, HOST)) {
+      assertThat(tls.getCertificate()).isEqualTo(certificate);
+    }
   }
 
   @Test
