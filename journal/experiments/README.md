@@ -17,6 +17,7 @@ Measurements, tuning attempts, test campaigns and reviews.
 - [The CPU time of an idle node](idle-cost.md)
 - [The independent check](independent-check.md)
 - [Warming up the JVM before it leads](jvm-warm-up.md)
+- [A restart under 5,000 TLS clients](restart-under-load.md)
 - [The cost of the load generator](load-generator-cost.md)
 - [Moving hundreds of partitions under load](mass-move.md)
 - [What a planned operation costs stock producers](migration-of-stock-producers.md)
