@@ -7,7 +7,7 @@ import time
 import pytest
 
 from harness import users, wire
-from harness.promise import check_equal, mark_expected_failure
+from harness.promise import check_equal
 from harness.support import log_event, start_thread
 
 THREAD_COUNT = 4
@@ -15,7 +15,6 @@ BATCH = wire.encode_batch([b"former"], -1, is_kafkajs=True)
 APPEND = wire.PRODUCE, 7, wire.encode_produce("auth", [0], BATCH)
 
 
-@mark_expected_failure
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_deleted_user(cluster, fault):
     """Node 4 fails, is retired, misses the deletion, and returns. The user retries as kafkajs does.

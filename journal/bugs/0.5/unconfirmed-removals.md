@@ -22,7 +22,16 @@ A DeleteAcls without matches waits for the nodes too, because it can be the repe
 **Cost.** Removals fail beside a node that is down, until it is started or retired, although they take effect on all others. Each takes one more round trip, 0.5 s more beside a silent retired node, and 6 s instead of 2 s beside another silent one.
 Three alternating runs of three nodes with TLS on three CPUs of a busy machine: the median of 100 deletions was 34, 30 and 32 ms with 0.4, and 26, 30 and 32 ms now.
 
-**What remains.** A node that was retired while it was down returns with a copy that lacks both the retirement and the removal, and forwards the user's appends for about 0.1 s (`returning_retired_nodes.deleted_user`).
-A leader that refused the forwarded requests of retired nodes would fail the clients that still use them, and closing connections whenever a view is not recent can make kafkajs lose records. Neither was built.
+**A returning retired node.** One that was retired while it was down returned with a copy that lacked both the retirement and the removal, and forwarded the user's appends for about 0.1 s.
+A forwarded append now names the topology whose users admitted its request. The leader refuses it, retriably, if the sender is retired and the users or revocations have changed since (`RetiredSenders`).
 
-**Tests.** `removed_access.unconfirmed_removals`, `.removal_at_retired_node`.
+| Option | Why not |
+| --- | --- |
+| Refuse all forwarded requests of retired nodes | It fails the clients that still use them |
+| Close connections whenever a view is not recent | It can make kafkajs lose records |
+| Send the node's present version with each frame | After a pause, the node can authorize with its old users, and receive the new ones before it sends |
+| Refuse with `NOT_LEADER` | The sender repeats such an append without authorizing it again |
+
+It costs 8 bytes per forwarded append, and a retry for the appends that a running retired node has in flight at a change of users. It needs format version 5. Forwarded reads have no such check.
+
+**Tests.** `removed_access.unconfirmed_removals`, `.removal_at_retired_node`, `returning_retired_nodes.deleted_user` and `RetiredSendersTest`.

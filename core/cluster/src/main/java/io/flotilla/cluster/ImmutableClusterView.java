@@ -52,6 +52,7 @@ final class ImmutableClusterView implements ClusterView {
 
   private record Layout(
       long clusterId,
+      long topologyVersion,
       List<Broker> brokers,
       IntSet brokerNodeIds,
       @Nullable AccessPolicy accessPolicy,
@@ -251,6 +252,11 @@ final class ImmutableClusterView implements ClusterView {
   }
 
   @Override
+  public long getTopologyVersion() {
+    return layout.topologyVersion;
+  }
+
+  @Override
   public @Nullable AccessPolicy findAccessPolicy() {
     return layout.accessPolicy;
   }
@@ -269,6 +275,7 @@ final class ImmutableClusterView implements ClusterView {
     AccessPolicy accessPolicy = topology.version() > 0 ? topology.accessPolicy() : null;
     return new Layout(
         clusterId,
+        topology.version(),
         brokers,
         brokerNodeIds,
         accessPolicy,

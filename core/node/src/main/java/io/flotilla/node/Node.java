@@ -33,6 +33,7 @@ import io.flotilla.node.data.SegmentReads;
 import io.flotilla.node.divergence.SetAsideRetention;
 import io.flotilla.node.forward.Forwarder;
 import io.flotilla.node.forward.ForwardingContext;
+import io.flotilla.node.forward.RetiredSenders;
 import io.flotilla.node.group.DataGroup;
 import io.flotilla.node.group.DataRequestHandler;
 import io.flotilla.node.host.ReplicaHost;
@@ -137,6 +138,9 @@ public final class Node {
             context.getTransfer(),
             segmentReads,
             router);
+    var retiredSenders = new RetiredSenders();
+    retiredSenders.applyTopology(cluster.getTopology());
+    cluster.addTopologyListener(retiredSenders::applyTopology);
     var forwarding =
         new ForwardingContext(
             context.getScheduler(),
@@ -146,7 +150,8 @@ public final class Node {
             context.getMetrics(),
             router,
             appends,
-            reads);
+            reads,
+            retiredSenders);
     forwarder = new Forwarder(forwarding, cluster.getProcessId());
     catalog =
         CatalogHost.create(

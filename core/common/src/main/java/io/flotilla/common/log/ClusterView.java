@@ -45,6 +45,13 @@ public interface ClusterView {
   /** Returns the users and ACLs, or null until the node has received them from the catalog. */
   @Nullable AccessPolicy findAccessPolicy();
 
+  /**
+   * Returns the version of the topology that has {@link #findAccessPolicy}, or 0 if it is unknown.
+   */
+  default long getTopologyVersion() {
+    return 0;
+  }
+
   /** Returns random bytes that all nodes share and no client is told. Not a key for any access. */
   byte[] getClusterSecret();
 

@@ -49,6 +49,11 @@ public interface LogService extends PartitionService {
     default long getTimeoutNanos() {
       return Long.MAX_VALUE;
     }
+
+    /** Returns the version of the topology whose users permit the append, or 0 if it needs none. */
+    default long getAuthorizingTopologyVersion() {
+      return 0;
+    }
   }
 
   /** Parses records, which are opaque to a node. Callable from any thread. */

@@ -168,7 +168,8 @@ final class AppendLink {
               attempt.getTimeoutNanos(),
               attempt.origin,
               attempt.purpose == AppendAttempt.Purpose.PERMIT_REQUEST,
-              attempt.getBatch()));
+              attempt.getBatch(),
+              context.getAuthorizingTopologyVersion(attempt)));
     }
     return appends;
   }

@@ -267,6 +267,11 @@ final class AppendPipeline {
     }
 
     @Override
+    public long getAuthorizingTopologyVersion() {
+      return append.callback.getAuthorizingTopologyVersion();
+    }
+
+    @Override
     public long getTimeoutNanos() {
       return append.callback.getTimeoutNanos();
     }

@@ -4,6 +4,7 @@ import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.runtime.Lane;
+import io.flotilla.schema.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ final class AppendProtocol {
   /**
    * @param timeoutNanos the client's timeout
    * @param requestsPermit an acknowledgment with a route permits the redirect of the client
+   * @param authorizingTopologyVersion see {@link RetiredSenders}
    */
   record Append(
       long sequence,
@@ -35,7 +37,8 @@ final class AppendProtocol {
       long timeoutNanos,
       SwitchFence.@Nullable Origin origin,
       boolean requestsPermit,
-      byte[] batch) {}
+      byte[] batch,
+      @Since(5) long authorizingTopologyVersion) {}
 
   /**
    * The appends of all connections that one burst has produced.

@@ -146,7 +146,12 @@ final class AppendServer {
           };
       Entry previous = entries.get(append.predecessorSequence());
       AppendAttempt predecessor = previous == null ? null : previous.attempt;
-      if (predecessor == null && append.predecessorSequence() != AppendProtocol.NO_SEQUENCE) {
+      if (context.retiredSenders().hasOutdatedUsers(nodeId, append.authorizingTopologyVersion())) {
+        // The sender repeats an append after NOT_LEADER, but only the client's retry is authorized
+        // again.
+        callback.completeAppend(LogError.UNAVAILABLE, -1, -1, null);
+      } else if (predecessor == null
+          && append.predecessorSequence() != AppendProtocol.NO_SEQUENCE) {
         callback.completeAppend(LogError.NOT_LEADER, -1, -1, null);
       } else {
         entry.attempt =

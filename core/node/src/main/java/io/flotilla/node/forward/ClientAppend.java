@@ -31,6 +31,11 @@ abstract class ClientAppend implements LogService.AppendCallback {
   }
 
   @Override
+  public final long getAuthorizingTopologyVersion() {
+    return callback.getAuthorizingTopologyVersion();
+  }
+
+  @Override
   public final long getTimeoutNanos() {
     return callback.getTimeoutNanos();
   }

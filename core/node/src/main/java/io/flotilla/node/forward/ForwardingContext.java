@@ -23,7 +23,8 @@ public record ForwardingContext(
     NodeMetrics metrics,
     PartitionRouter router,
     AppendService appends,
-    ReadService reads) {
+    ReadService reads,
+    RetiredSenders retiredSenders) {
   /**
    * How long a request looks for a leader, or waits for a silent one. Covers a move or an election.
    */
@@ -39,6 +40,13 @@ public record ForwardingContext(
 
   boolean isUpgradePending() {
     return messenger.getFormatVersion() < LogService.FORWARDING_FORMAT_VERSION;
+  }
+
+  /** Returns the value for {@link AppendProtocol.Append#authorizingTopologyVersion}. */
+  long getAuthorizingTopologyVersion(AppendAttempt attempt) {
+    return messenger.getFormatVersion() < RetiredSenders.MIN_FORMAT_VERSION
+        ? 0
+        : attempt.getAuthorizingTopologyVersion();
   }
 
   boolean isSilent(int nodeId) {

@@ -21,6 +21,11 @@ public final class ClientSession {
   /** Returns whether a request that has waited can continue. Null on a server without TLS. */
   public @Nullable BooleanSupplier accessCheck;
 
+  /**
+   * The users of at least this topology have admitted the latest request. 0 without authentication.
+   */
+  public long authorizingTopologyVersion;
+
   private int failedDiscoveryCount;
 
   public ClientSession(

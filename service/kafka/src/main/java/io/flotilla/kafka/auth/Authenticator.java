@@ -147,6 +147,8 @@ public final class Authenticator implements ChannelSender.Access {
     if (request.api() == Api.API_VERSIONS) {
       return true;
     }
+    // Precedes the refresh, whose policy is then at least as recent.
+    client.authorizingTopologyVersion = backend.getView().getTopologyVersion();
     AccessPolicy policy = monitor.refreshPolicy();
     if (!connection.isOpen()) {
       return false;

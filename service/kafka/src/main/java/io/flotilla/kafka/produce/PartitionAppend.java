@@ -123,6 +123,11 @@ final class PartitionAppend implements LogService.AppendCallback {
   }
 
   @Override
+  public long getAuthorizingTopologyVersion() {
+    return operation.authorizingTopologyVersion;
+  }
+
+  @Override
   public void compareRecords(byte[] batch, byte[] storedBatch, Consumer<Boolean> callback) {
     operation.recordParser.compareRecords(batch, storedBatch, callback);
   }

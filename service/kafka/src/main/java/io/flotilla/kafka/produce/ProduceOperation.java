@@ -26,6 +26,7 @@ final class ProduceOperation extends PipelinedResponse {
   final RecordParser recordParser;
   final short version;
   final int correlationId;
+  final long authorizingTopologyVersion;
   final List<PartitionAppend> appends = new ArrayList<>(1);
   short acks;
   int timeoutMillis;
@@ -58,6 +59,7 @@ final class ProduceOperation extends PipelinedResponse {
     this.client = client;
     this.version = version;
     this.correlationId = correlationId;
+    authorizingTopologyVersion = client.authorizingTopologyVersion;
     this.backend = backend;
     this.recordParser = recordParser;
     this.errors = errors;
