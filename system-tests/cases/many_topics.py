@@ -9,7 +9,6 @@ from harness.promise import (
     check_equal,
     check_no_exit,
     check_promise,
-    mark_expected_failure,
     mark_slow,
     mark_timed,
 )
@@ -21,15 +20,12 @@ OBSERVATION_SECONDS = 40
 RETENTION_MS = 120 * 86_400_000
 
 
-def create_topics(cluster, names, attempt_count=1, **fields):
+def create_topics(cluster, names, **fields):
     """Gives each topic one partition. Returns the first response that is no success, or None."""
     for index in range(0, len(names), NAMES_PER_REQUEST):
         body = {"names": names[index : index + NAMES_PER_REQUEST], "partition_count": 1} | fields
         body["request_id"] = f"creation-{index}"
-        for _ in range(attempt_count):
-            http_status, document = cluster.nodes[1].call_admin("/v1/topics", body, 90)
-            if http_status != 503:
-                break
+        http_status, document = cluster.nodes[1].call_admin("/v1/topics", body, 90)
         if http_status != 200:
             log_event(f"created_count={index} http_status={http_status} {str(document)[-300:]}")
             return document
@@ -88,7 +84,7 @@ def test_list_of_long_names(cluster):
     cluster.initialize(3, 1)
     length = 20 if cluster.is_control else MAX_NAME_CHARACTERS
     names = [f"merchant-{index}-".ljust(length, "x") for index in range(270_000)]
-    check_equal(create_topics(cluster, names, attempt_count=3), None)
+    check_equal(create_topics(cluster, names), None)
     cluster.wait_until_healthy()
     leader_id = cluster.get_status()["catalog"]["leader"]
     other_ids = [node_id for node_id in cluster.nodes if node_id != leader_id]
@@ -105,7 +101,7 @@ def test_new_node_beside_long_names(cluster):
     cluster.initialize(3, 1)
     length = 20 if cluster.is_control else MAX_NAME_CHARACTERS
     names = [secrets.token_urlsafe(length)[:length] for _ in range(320_000)]
-    check_equal(create_topics(cluster, names, attempt_count=3), None)
+    check_equal(create_topics(cluster, names), None)
     cluster.wait_until_healthy()
     cluster.start_nodes([4])
 
@@ -124,7 +120,7 @@ def test_long_names_beyond_small_heap(cluster):
     cluster.heap_mb = 256
     cluster.initialize(3, 1)
     names = [secrets.token_urlsafe(200)[:MAX_NAME_CHARACTERS] for _ in range(130_000)]
-    refusal = create_topics(cluster, names, attempt_count=3)
+    refusal = create_topics(cluster, names)
     check_no_exit(cluster)
     check_promise("topic names or settings" in str(refusal), "a refusal for the names", refusal)
     cluster.start_nodes([4])
@@ -138,7 +134,6 @@ def test_long_names_beyond_small_heap(cluster):
     check_no_exit(cluster)
 
 
-@mark_expected_failure
 @mark_slow
 @mark_timed
 def test_elections_in_large_creation(cluster):
@@ -148,5 +143,5 @@ def test_elections_in_large_creation(cluster):
     earlier_count = count_elections(cluster)
     name_count = 100 if cluster.is_control else 150_000
     names = [secrets.token_urlsafe(200)[:MAX_NAME_CHARACTERS] for _ in range(name_count)]
-    create_topics(cluster, names, attempt_count=3)
+    check_equal(create_topics(cluster, names), None)
     check_equal(f"election_count={count_elections(cluster) - earlier_count}", "election_count=0")

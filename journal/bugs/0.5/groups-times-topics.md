@@ -22,8 +22,6 @@ Slicing the scans was not built: it would keep the work, and only spread it.
 
 **Cost.** One map entry per partition on each node that leads a group. A leader without retention limits now visits its partitions at each check, in slices.
 
-**Still open.** A request of 5,000 topics is applied in one task, and each change of the topics rebuilds their index on the node thread. On 4 CPUs for three nodes, such requests caused elections from about 40,000 long names on.
-In a profile, the regular expression for names took a fifth of the node thread, and is now a table. `ProducerLimiter`, which counts the producers of all local partitions every 100 ms, took a quarter.
-With the table, 150,000 long names still caused 31 elections (`many_topics.elections_in_large_creation`).
+Large requests still [caused elections](elections-in-large-creation.md).
 
 **Tests.** The cases `many_topics.many_topics_in_many_groups` and `.many_topics_with_retention`.

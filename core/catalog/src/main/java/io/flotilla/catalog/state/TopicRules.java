@@ -2,7 +2,6 @@ package io.flotilla.catalog.state;
 
 import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.Retention;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,11 +12,14 @@ public final class TopicRules {
 
   private static final int MAX_NAME_LENGTH = 249;
 
-  /** A regular expression took over 100 ms of the node thread for a request of 5,000 long names. */
-  private static final BitSet NAME_CHARACTERS =
-      "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789._-"
-          .chars()
-          .collect(BitSet::new, BitSet::set, BitSet::or);
+  /** A regular expression or a stream takes 100 ms of the node thread for 5,000 long names. */
+  private static final boolean[] NAME_CHARACTERS = new boolean[128];
+
+  static {
+    "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789._-"
+        .chars()
+        .forEach(character -> NAME_CHARACTERS[character] = true);
+  }
 
   private static final int MAX_QUOTED_CHARACTERS = 260;
 
@@ -44,9 +46,16 @@ public final class TopicRules {
 
   /** Kafka's rule, which stock clients also enforce. */
   private static boolean isValidName(String name) {
-    return name.length() <= MAX_NAME_LENGTH
-        && !List.of("", ".", "..").contains(name)
-        && name.chars().allMatch(NAME_CHARACTERS::get);
+    if (name.length() > MAX_NAME_LENGTH || List.of("", ".", "..").contains(name)) {
+      return false;
+    }
+    for (int index = 0; index < name.length(); index++) {
+      char character = name.charAt(index);
+      if (character >= NAME_CHARACTERS.length || !NAME_CHARACTERS[character]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns why a cluster with {@code existingCount} partitions cannot add these, or null. */

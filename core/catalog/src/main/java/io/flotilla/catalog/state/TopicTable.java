@@ -330,15 +330,17 @@ public final class TopicTable {
   }
 
   private void putTopic(Topic topic) {
-    removeTopic(topic.name());
-    topics.put(topic.name(), topic);
+    recordRemoval(topics.put(topic.name(), topic));
     textBytes += TopicRules.countTextBytes(topic.name(), topic.settings());
   }
 
   private void removeTopic(String name) {
-    Topic removed = topics.remove(name);
+    recordRemoval(topics.remove(name));
+  }
+
+  private void recordRemoval(@Nullable Topic removed) {
     if (removed != null) {
-      textBytes -= TopicRules.countTextBytes(name, removed.settings());
+      textBytes -= TopicRules.countTextBytes(removed.name(), removed.settings());
     }
     topicList = null;
   }

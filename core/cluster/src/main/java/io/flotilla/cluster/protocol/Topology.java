@@ -34,7 +34,8 @@ public record Topology(
   public static final int MAX_CATALOG_VOTER_COUNT = 5;
 
   private static final int NODES_PER_CATALOG_TIMEOUT = 125;
-  private static final int MAX_CATALOG_TIMEOUT_SCALE = 8;
+  private static final int PARTITIONS_PER_TIMEOUT = 20_000;
+  private static final int MAX_TIMEOUT_SCALE = 8;
 
   public static int getCatalogVoterCount(int replicationFactor) {
     return Math.min(replicationFactor, MAX_CATALOG_VOTER_COUNT);
@@ -69,7 +70,20 @@ public record Topology(
    * delays grow with the node count. See journal/experiments/thousand-nodes.md.
    */
   public int getCatalogTimeoutScale() {
-    return Math.min(1 + nodes.size() / NODES_PER_CATALOG_TIMEOUT, MAX_CATALOG_TIMEOUT_SCALE);
+    return Math.clamp(
+        1 + nodes.size() / NODES_PER_CATALOG_TIMEOUT,
+        getTimeoutScale(/* partitionCount= */ 0),
+        MAX_TIMEOUT_SCALE);
+  }
+
+  /**
+   * Returns the factor of the election timeouts of a group with {@code partitionCount} partitions.
+   * One task of the node thread indexes all topics after a change, and one announces all of a new
+   * leader's partitions. See journal/bugs/0.5/elections-in-large-creation.md.
+   */
+  public int getTimeoutScale(int partitionCount) {
+    return Math.min(
+        1 + Math.max(topics.size(), partitionCount) / PARTITIONS_PER_TIMEOUT, MAX_TIMEOUT_SCALE);
   }
 
   /**

@@ -52,6 +52,11 @@ public final class ProducerLimiter {
   /** A new producer of a full table can make every replica scan it for expired rows. */
   private static final long FULL_TABLE_INTERVAL_NANOS = SECONDS.toNanos(1);
 
+  /** A larger group counts its rows at every second call, and so on. */
+  private static final int PARTITIONS_PER_CALL = 10_000;
+
+  private static final int MAX_SKIPPED_CALL_COUNT = 9;
+
   private record GroupLimits(int groupId, Limits limits) {}
 
   private record MovedRows(int groupId, long rowCount) {}
@@ -79,6 +84,7 @@ public final class ProducerLimiter {
   private long nextSendNanos;
   private long nextWarningNanos;
   private long nextFullTableNanos;
+  private int skippedCallCount;
   private boolean closed;
 
   ProducerLimiter(
@@ -208,6 +214,13 @@ public final class ProducerLimiter {
     if (closed) {
       return;
     }
+    // Meanwhile, admittedRowCount keeps each admitted row.
+    if (skippedCallCount++
+        < Math.min(
+            state.get().getPartitions().size() / PARTITIONS_PER_CALL, MAX_SKIPPED_CALL_COUNT)) {
+      return;
+    }
+    skippedCallCount = 0;
     long currentRowCount = state.get().getMoveTable().countPreparedRows();
     for (OwnedPartition partition : state.get().getPartitions()) {
       currentRowCount += partition.getProducerCount();

@@ -1,9 +1,9 @@
 package io.flotilla.node.forward;
 
-import org.jspecify.annotations.Nullable;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.security.AccessPolicy;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recognizes the forwarded appends that a retired node has permitted with outdated users. A removal
@@ -21,7 +21,8 @@ public final class RetiredSenders {
   /** Must get each topology of the node before it confirms that. */
   public void applyTopology(Topology topology) {
     AccessPolicy newPolicy = topology.accessPolicy();
-    if (policy == null || !newPolicy.usersByName().equals(policy.usersByName())
+    if (policy == null
+        || !newPolicy.usersByName().equals(policy.usersByName())
         || !newPolicy.getRevocations().equals(policy.getRevocations())) {
       usersVersion = topology.version();
     }

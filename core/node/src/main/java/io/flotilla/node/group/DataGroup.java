@@ -440,6 +440,10 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
 
   @Override
   public void runMaintenance() {
+    replica
+        .getRaft()
+        .setElectionTimeoutScale(
+            context.getClusterInfo().getTopology().getTimeoutScale(state.getPartitions().size()));
     appends.refuseSupersededProposals(replica.getAppliedTerm());
     appends.expireBursts();
     producerLimiter.runMaintenance(appends.countNewProducers());

@@ -17,7 +17,10 @@ final class RetiredSendersTest {
 
   @Test
   void refusesOnlyRetiredSenderThatPrecedesChangeOfUsers() {
-    applyTopology(10, new AccessPolicy(Map.of("former", new User("former", Role.OPERATOR, List.of(), List.of()))));
+    applyTopology(
+        10,
+        new AccessPolicy(
+            Map.of("former", new User("former", Role.OPERATOR, List.of(), List.of()))));
     applyTopology(20, AccessPolicy.EMPTY);
     applyTopology(30, AccessPolicy.EMPTY.withRetiredHosts(Map.of("host", 1L)));
 
@@ -29,6 +32,7 @@ final class RetiredSendersTest {
 
   private void applyTopology(long version, AccessPolicy policy) {
     senders.applyTopology(
-        new Topology(version, List.of(), List.of(RETIRED_NODE_ID), List.of(), 0, 0, policy, 0, List.of()));
+        new Topology(
+            version, List.of(), List.of(RETIRED_NODE_ID), List.of(), 0, 0, policy, 0, List.of()));
   }
 }
