@@ -4,7 +4,7 @@ import json
 import time
 
 from cases.mirrors import (
-    PROMOTION_GAP,
+    PROMOTION_GAPS,
     commit_offset,
     create_standby,
     mirror_once,
@@ -68,11 +68,13 @@ def test_group_crosses_gap_of_promotion(cluster):
     mirror_once(cluster, standby)
     write_records(cluster, "auth", 50)
     standby.run_command("mirror promote")
+    resume_offset = standby.list_partitions("auth")[0]["end_offset"]
+    check_promise(resume_offset - 100 in PROMOTION_GAPS, "one gap after offset 100", resume_offset)
     write_records(standby, "auth", 5)
     consumer = create_consumer(standby, "settlement")
     consumer.subscribe(["auth"])
     offsets = [message.offset() for message in consumer.consume(15, 30)]
-    check_equal(offsets, [*range(90, 100), *range(PROMOTION_GAP + 100, PROMOTION_GAP + 105)])
+    check_equal(offsets, [*range(90, 100), *range(resume_offset, resume_offset + 5)])
 
 
 def check_append_after_recovery(cluster, command_line):

@@ -19,7 +19,7 @@ from harness.support import check_condition, log_event, poll_until, start_thread
 PARTITIONS = range(4)
 CODECS = ("none", "gzip", "snappy", "lz4", "zstd")
 STANDBY_NODE_IDS = [11, 12, 13]
-PROMOTION_GAP = 5 * 10**11
+PROMOTION_GAPS = range(5 * 10**11, 9 * 10**11)
 
 
 def create_standby(cluster, node_count=3):
@@ -423,7 +423,8 @@ def test_promotion_without_source(cluster):
     cluster.kill_nodes([1])
     standby.run_command("mirror promote --topic auth")
     check_equal(get_committed_offset(standby, "settlement"), 10)
-    check_equal(wire.append_values(standby, 0, [b"later"]), {10 + PROMOTION_GAP: b"later"})
+    [offset] = wire.append_values(standby, 0, [b"later"])
+    check_promise(offset - 10 in PROMOTION_GAPS, "one gap after offset 10", offset)
     cluster.start_nodes([1])
     cluster.wait_until_healthy()
     check_refusal(standby, f"{command_line} {flags} --topic auth", "were promoted")

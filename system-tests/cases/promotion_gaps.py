@@ -2,10 +2,9 @@
 
 from cases.mirrors import create_standby, mirror_once, write_records
 from harness import wire
-from harness.promise import check_equal, check_promise, mark_expected_failure
+from harness.promise import check_equal, check_promise
 
 
-@mark_expected_failure
 def test_promotion_during_failback(cluster):
     """The mirror back to the primary has copied only what precedes the standby's gap.
 

@@ -85,7 +85,7 @@
 - [librdkafka's false truncation repeats (open)](false-truncation-in-librdkafka.md)
 - [`backup --follow` waited for every retired node in turn](backup-waits-for-retired-nodes.md)
 - [The client library still fails valid records under a low message limit (open)](library-under-message-limit.md)
-- [A promotion omits a new topic, or repeats its source's gap (open)](remaining-gaps-of-promotions.md)
+- [A promotion omitted a new topic, or repeated its source's gap](remaining-gaps-of-promotions.md)
 - [A coordinator with a smaller heap than its predecessor exhausted it](coordinator-with-smaller-heap.md)
 - [Creating many topics caused elections and status 503](elections-in-large-creation.md)
 - [A second restore with an earlier clock reused the offsets of the first](second-restore-with-earlier-clock.md)

@@ -11,7 +11,7 @@
 | Always leave a gap | Not built. A planned migration could not keep dense offsets |
 | Leave a gap in `EndImports`, unless the command has just asked the source | Chosen |
 
-**Fix.** From format version 5 on, a promoted partition continues 5 * 10^11 offsets later, in the same log entry as the fence. `mirror promote --source` copies the rest,
+**Fix.** From format version 5 on, a promoted partition continues [at least](remaining-gaps-of-promotions.md) 5 * 10^11 offsets later, in the same log entry as the fence. `mirror promote --source` copies the rest,
 and stays dense only if the source's end offsets have not changed meanwhile.
 
 **Cost.** Kafka's tools show the gap as lag until a group commits above it. A producer that appends at the source after `promote --source` still takes the same offsets.

@@ -24,6 +24,7 @@ from release.promises.events import (
 )
 
 MIN_RESTORE_GAP = 5 * 10**11
+PROMOTION_GAPS = range(MIN_RESTORE_GAP, 9 * 10**11)
 Results = Iterator[str | None]
 
 
@@ -96,7 +97,7 @@ def check_copied_logs(source: str, history: History) -> Results:
         bound, record_count = bounds.get_bound(log.partition, log.bound_time), len(log.offsets)
         description = f"partition={log.partition} {record_count=} end_offset={log.end_offset}"
         # The end offset of a copy is already above its gap, which grows with the age of a backup.
-        has_other_gap = source == MIRROR and log.end_offset != record_count + MIN_RESTORE_GAP
+        has_other_gap = source == MIRROR and log.end_offset - record_count not in PROMOTION_GAPS
         if has_other_gap or log.offsets != list(range(record_count)):
             yield f"not dense: {description}"
         elif log.digests != stored_digests[log.partition][:record_count]:
@@ -135,7 +136,7 @@ def check_copy_appends(source: str, history: History) -> Results:
     ends = count_copied_records(source, history)
     for append in list_source_events(history, CopyAppend, source):
         gap = append.offset - ends[append.partition]
-        is_expected = gap == MIN_RESTORE_GAP if source == MIRROR else gap >= MIN_RESTORE_GAP
+        is_expected = gap in PROMOTION_GAPS if source == MIRROR else gap >= MIN_RESTORE_GAP
         yield None if is_expected and append.end_offset == append.offset + 1 else f"{gap=} {append}"
 
 

@@ -81,14 +81,15 @@ public sealed interface GroupCommand {
   /**
    * In the owner: makes importing partitions writable. They never take an import again.
    *
-   * @param leavesGap whether they skip the offsets that their source can have assigned
+   * @param gapLength the number of offsets that they skip, because their source can have assigned
+   *     them
    * @param minOffsetsById the end offsets of deleted topics of their names, which they skip too
    */
   @Tag(4401)
   @Since(4)
   record EndImports(
       List<Integer> partitionIds,
-      @Since(5) boolean leavesGap,
+      @Since(5) long gapLength,
       @Since(5) Map<Integer, Long> minOffsetsById)
       implements GroupCommand {}
 

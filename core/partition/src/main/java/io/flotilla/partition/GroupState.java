@@ -5,7 +5,6 @@ import io.flotilla.common.codec.Codec;
 import io.flotilla.common.log.BatchImport;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.RecordBatches;
-import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.schema.Since;
 import io.flotilla.storage.segment.SegmentStore;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -368,9 +367,7 @@ public final class GroupState {
     long nextOffset =
         Math.max(
             command.minOffsetsById().getOrDefault(partition.getPartitionId(), 0L),
-            command.leavesGap()
-                ? ResumeOffsets.getRestoreOffset(partition.getEndOffset(), /* backupAgeMillis= */ 0)
-                : 0);
+            partition.getEndOffset() + command.gapLength());
     if (skipsOffsets && nextOffset > partition.getEndOffset()) {
       partition.skipToOffset(nextOffset, store);
     }

@@ -7,6 +7,7 @@ import io.flotilla.catalog.state.PartitionTable;
 import io.flotilla.catalog.state.TopicImports;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.log.TopicImport;
@@ -152,7 +153,9 @@ record ImportRequests(ControllerContext context) {
             partitionIds,
             steps.getGeneration(groupId),
             steps.getFenceEpoch(),
-            leavesGap,
+            leavesGap
+                ? ResumeOffsets.getPromotionGapLength(context.scheduler().getWallClockMillis())
+                : 0,
             minOffsetsById),
         response -> {
           if (!(response instanceof GroupResponse.Accepted)) {

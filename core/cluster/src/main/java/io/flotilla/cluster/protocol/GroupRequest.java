@@ -134,7 +134,7 @@ public sealed interface GroupRequest {
       List<Integer> partitionIds,
       long generation,
       int fenceEpoch,
-      @Since(5) boolean leavesGap,
+      @Since(5) long gapLength,
       @Since(5) Map<Integer, Long> minOffsetsById)
       implements FencedRequest {}
 

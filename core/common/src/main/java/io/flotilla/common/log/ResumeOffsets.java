@@ -21,6 +21,9 @@ public final class ResumeOffsets {
   /** Exceeds the lasting append rate of one partition. */
   private static final long MAX_MEAN_OFFSETS_PER_MILLI = 1000;
 
+  /** Over 4 days. It keeps the gap of a promotion below the offsets of one recovery. */
+  private static final long PROMOTION_PERIOD_MILLIS = 400_000_000;
+
   private ResumeOffsets() {}
 
   /**
@@ -53,6 +56,15 @@ public final class ResumeOffsets {
     return savedEndOffset
         + MIN_SKIPPED_OFFSET_COUNT
         + Math.max(0, backupAgeMillis) * MAX_MEAN_OFFSETS_PER_MILLI;
+  }
+
+  /**
+   * Returns the length of the gap of a promotion. The source can be a copy that was promoted at the
+   * same end offset, so the gap grows with the time faster than that one's offsets, and then wraps.
+   */
+  public static long getPromotionGapLength(long wallClockMillis) {
+    return MIN_SKIPPED_OFFSET_COUNT
+        + Math.floorMod(wallClockMillis, PROMOTION_PERIOD_MILLIS) * MAX_MEAN_OFFSETS_PER_MILLI;
   }
 
   /** Returns whether {@code gap} is long enough to end at a resume offset. */

@@ -115,7 +115,7 @@ public final class DataRequestHandler {
           commitCommand(
               group,
               new GroupCommand.EndImports(
-                  end.partitionIds(), end.leavesGap(), end.minOffsetsById()),
+                  end.partitionIds(), end.gapLength(), end.minOffsetsById()),
               () ->
                   end.partitionIds().stream()
                           .allMatch(id -> group.getState().findPartition(id) != null)
@@ -185,7 +185,7 @@ public final class DataRequestHandler {
     } else if (!importingIds.isEmpty()) {
       commitCommand(
           group,
-          new GroupCommand.EndImports(importingIds, /* leavesGap= */ false, Map.of()),
+          new GroupCommand.EndImports(importingIds, /* gapLength= */ 0, Map.of()),
           GroupResponse.Accepted::new,
           response -> {
             if (response instanceof GroupResponse.Accepted) {

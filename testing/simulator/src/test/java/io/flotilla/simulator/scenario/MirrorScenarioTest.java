@@ -33,7 +33,8 @@ import org.junit.jupiter.api.Test;
 /** The target's side of a mirror: read-only topics, their promotion, gaps and committed offsets. */
 final class MirrorScenarioTest extends ScenarioBase {
   private static final String NAME = "mirrored";
-  private static final long PROMOTION_GAP = 500_000_000_000L;
+  private static final long MIN_PROMOTION_GAP = 500_000_000_000L;
+  private static final long MAX_PROMOTION_GAP = 900_000_000_000L;
   private static final TopicChange.SetRetention CONFIGURATION =
       new TopicChange.SetRetention(-1L, -1L, Map.of("segment.ms", "86400000"), List.of());
 
@@ -69,7 +70,8 @@ final class MirrorScenarioTest extends ScenarioBase {
     for (int index = 0; index < 3; index++) {
       assertThat(importBatch(index, 100, 0, 100, 200).outcome())
           .isEqualTo(BatchImport.Outcome.CLOSED);
-      assertThat(appendBatch(index).baseOffset()).isEqualTo(100 + PROMOTION_GAP);
+      assertThat(appendBatch(index).baseOffset())
+          .isBetween(100 + MIN_PROMOTION_GAP, 100 + MAX_PROMOTION_GAP);
     }
     assertThat(mirrorTopic(4)).isInstanceOf(BackupResponse.Failure.class);
     assertThat(getTopic().partitionIds()).hasSize(3);
