@@ -32,6 +32,6 @@ A forwarded append now names the topology whose users admitted its request. The 
 | Send the node's present version with each frame | After a pause, the node can authorize with its old users, and receive the new ones before it sends |
 | Refuse with `NOT_LEADER` | The sender repeats such an append without authorizing it again |
 
-It costs 8 bytes per forwarded append, and a retry for the appends that a running retired node has in flight at a change of users. It needs format version 5. Forwarded reads have no such check.
+It costs 8 bytes per forwarded append, and a retry for the appends that a running retired node has in flight at a change of users. It needs format version 5. A forwarded poll names the sender's present version, because a permission is checked again before the response.
 
-**Tests.** `removed_access.unconfirmed_removals`, `.removal_at_retired_node`, `returning_retired_nodes.deleted_user` and `RetiredSendersTest`.
+**Tests.** `removed_access.unconfirmed_removals`, `.removal_at_retired_node`, `returning_retired_nodes` and `RetiredSendersTest`.

@@ -144,14 +144,15 @@ final class AppendServer {
             unsentResults.add(entry.result);
             scheduleFlush();
           };
-      Entry previous = entries.get(append.predecessorSequence());
-      AppendAttempt predecessor = previous == null ? null : previous.attempt;
       if (context.retiredSenders().hasOutdatedUsers(nodeId, append.authorizingTopologyVersion())) {
         // The sender repeats an append after NOT_LEADER, but only the client's retry is authorized
         // again.
         callback.completeAppend(LogError.UNAVAILABLE, -1, -1, null);
-      } else if (predecessor == null
-          && append.predecessorSequence() != AppendProtocol.NO_SEQUENCE) {
+        return;
+      }
+      Entry previous = entries.get(append.predecessorSequence());
+      AppendAttempt predecessor = previous == null ? null : previous.attempt;
+      if (predecessor == null && append.predecessorSequence() != AppendProtocol.NO_SEQUENCE) {
         callback.completeAppend(LogError.NOT_LEADER, -1, -1, null);
       } else {
         entry.attempt =

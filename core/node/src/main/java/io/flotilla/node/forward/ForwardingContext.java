@@ -49,6 +49,13 @@ public record ForwardingContext(
         : attempt.getAuthorizingTopologyVersion();
   }
 
+  /** A client's permission is checked again before it gets records, so the present users count. */
+  long getPollTopologyVersion() {
+    return messenger.getFormatVersion() < RetiredSenders.MIN_FORMAT_VERSION
+        ? 0
+        : retiredSenders.getTopologyVersion();
+  }
+
   boolean isSilent(int nodeId) {
     return nodeId != getNodeId() && messenger.isSilentFor(nodeId, TIMEOUT_NANOS / 2);
   }

@@ -26,7 +26,9 @@ final class PollClient {
       long maxWaitNanos,
       Consumer<List<LogReader.PartitionData>> callback) {
     var pollId = new ReadProtocol.PollId(context.random().nextLong());
-    var request = new ReadProtocol.PollRequest(pollId, positions, minBytes, maxBytes, maxWaitNanos);
+    var request =
+        new ReadProtocol.PollRequest(
+            pollId, positions, minBytes, maxBytes, maxWaitNanos, context.getPollTopologyVersion());
     if (nodeId == context.getNodeId()) {
       return localServer.startLocalPoll(request, callback);
     }

@@ -8,6 +8,7 @@ import io.flotilla.common.log.Route;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.node.read.ReadService;
+import io.flotilla.schema.Since;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,12 @@ final class ReadProtocol {
 
   /** See {@link LogReader#poll}. The response has every partition of {@code positions}. */
   record PollRequest(
-      PollId pollId, List<Position> positions, int minBytes, int maxBytes, long maxWaitNanos) {
+      PollId pollId,
+      List<Position> positions,
+      int minBytes,
+      int maxBytes,
+      long maxWaitNanos,
+      @Since(5) long authorizingTopologyVersion) {
     /** Polls the local leaders. Closing the returned reader cancels the poll. */
     LogReader startPoll(
         ReadService reads, PollMemory memory, Consumer<List<LogReader.PartitionData>> callback) {

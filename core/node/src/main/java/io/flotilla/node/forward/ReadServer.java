@@ -140,7 +140,8 @@ final class ReadServer {
       return;
     }
     long sizeBytes = (long) request.positions().size() * POSITION_BYTES + UNBUDGETED_POLL_BYTES;
-    if (!tryReserveBytes(sizeBytes)) {
+    if (context.retiredSenders().hasOutdatedUsers(nodeId, request.authorizingTopologyVersion())
+        || !tryReserveBytes(sizeBytes)) {
       responder.accept(new ReadProtocol.PollResponse(List.of()));
       return;
     }

@@ -6,8 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recognizes the forwarded appends that a retired node has permitted with outdated users. A removal
- * of access succeeds without such a node if that is silent, and it can return afterwards.
+ * Recognizes the forwarded appends and polls that a retired node has permitted with outdated users.
+ * A removal of access succeeds without such a node if that is silent, and it can return afterwards.
  */
 public final class RetiredSenders {
   static final int MIN_FORMAT_VERSION = 5;
@@ -18,6 +18,8 @@ public final class RetiredSenders {
   /** The first version in which this node has seen the present users and revocations. */
   private long usersVersion;
 
+  private long topologyVersion;
+
   /** Must get each topology of the node before it confirms that. */
   public void applyTopology(Topology topology) {
     AccessPolicy newPolicy = topology.accessPolicy();
@@ -27,10 +29,18 @@ public final class RetiredSenders {
       usersVersion = topology.version();
     }
     policy = newPolicy;
+    topologyVersion = topology.version();
     retiredNodeIds = topology.retiredNodeIds();
   }
 
-  /** {@code authorizingTopologyVersion} is 0 without authentication, and below format version 5. */
+  long getTopologyVersion() {
+    return topologyVersion;
+  }
+
+  /**
+   * {@code authorizingTopologyVersion} is 0 if the request needs no user, and below format version
+   * 5.
+   */
   boolean hasOutdatedUsers(int nodeId, long authorizingTopologyVersion) {
     return authorizingTopologyVersion > 0
         && authorizingTopologyVersion < usersVersion
