@@ -6,7 +6,7 @@ import time
 from harness import releases, wire
 from harness.bench import Bench
 from harness.promise import check_equal, check_promise, mark_ci, mark_slow
-from harness.support import check_condition
+from harness.support import check_condition, poll_until, wait_until
 
 NODE_IDS = range(1, 7)
 CORRUPT_POSITION = 50_000
@@ -57,9 +57,9 @@ def prepare_reduction(cluster):
     return acknowledged, find_remaining_node(cluster)
 
 
-def find_remaining_node(cluster):
+def find_remaining_node(cluster, group_name="group 1"):
     plan = cluster.run_command(f"{REDUCTION} --dry-run")
-    removed_ids = set(map(int, re.findall(r"voter of group 1 on node (\d+)", plan)))
+    removed_ids = set(map(int, re.findall(rf"voter of {group_name} on node (\d+)", plan)))
     (remaining_id,) = {1, 2, 3} - removed_ids
     return cluster.nodes[remaining_id]
 
@@ -71,6 +71,15 @@ def flip_bit(cluster, path, position):
         byte = damaged_file.read(1)[0]
         damaged_file.seek(position)
         damaged_file.write(bytes([byte if cluster.is_control else byte ^ 1]))
+
+
+def append_corrupt_wal_record(cluster, node):
+    acknowledged = wire.append_values(cluster, 0, [WAL_VALUE])
+    time.sleep(1)
+    paths = [path for path in node.data_directory.glob("wal/*") if WAL_VALUE in path.read_bytes()]
+    check_condition(paths, "The WAL lacks the append")
+    flip_bit(cluster, paths[0], paths[0].read_bytes().index(WAL_VALUE))
+    return acknowledged
 
 
 def reduce_to_node(cluster, node):
@@ -104,13 +113,35 @@ def test_reduction_to_corrupt_manifest(cluster):
 def test_reduction_to_corrupt_wal(cluster):
     """The bit is in the record of an append that follows the last periodic checkpoint."""
     acknowledged, node = prepare_reduction(cluster)
-    acknowledged |= wire.append_values(cluster, 0, [WAL_VALUE])
-    time.sleep(1)
-    paths = [path for path in node.data_directory.glob("wal/*") if WAL_VALUE in path.read_bytes()]
-    check_condition(paths, "The WAL lacks the append")
-    flip_bit(cluster, paths[0], paths[0].read_bytes().index(WAL_VALUE))
+    acknowledged |= append_corrupt_wal_record(cluster, node)
     reduce_to_node(cluster, node)
     check_no_loss_after_kill(cluster, node, acknowledged)
+
+
+@mark_slow
+def test_reduction_to_corrupt_wal_of_other_group(cluster):
+    """The catalog's last voter has a corrupt WAL record that groups need which do not scan it.
+
+    It is killed before those groups have removed it.
+    """
+    cluster.initialize(3, 8)
+    cluster.create_topic("auth", 8)
+    node = find_remaining_node(cluster, "the catalog")
+    for partition in range(8):
+        cluster.append_megabytes(f"auth:{partition}", 30)
+    # Those appends prolong the groups' scans. The checkpoints that they cause must end first.
+    time.sleep(20)
+    append_corrupt_wal_record(cluster, node)
+    cluster.submit_operation(type="set_replication_factor", replication_factor=1)
+    wait_until(
+        "the catalog has one voter",
+        lambda: cluster.get_status()["catalog"]["voters"] == [node.node_id],
+        60,
+    )
+    cluster.kill_nodes([node.node_id])
+    cluster.start_nodes([node.node_id])
+    has_leader = poll_until(lambda: cluster.get_status()["catalog"]["leader"], 20)
+    check_promise(has_leader, "the catalog has a leader", cluster.list_problems())
 
 
 @mark_slow

@@ -17,6 +17,8 @@ check, so the scan has its own endpoint. Three remaining voters need no scan, be
 **What the first fix missed.** A model-made test of it found two more losses. A corrupt manifest of the remaining voter stayed until its next checkpoint, up to 2 minutes later, so the scan now includes a checkpoint.
 And a leader that runs release 0.4 removed the voter without any scan, so the controller now waits for `upgrade finish`.
 
-**Limit.** The WAL is not scanned. The checkpoint makes the group's own records in it needless, but a damaged record that another group still needs voids all replicas of the node at its next start.
+**The WAL.** The checkpoint made only the group's own records needless. A damaged record that another group still needed voided all replicas of the node at its next start, among them an only voter. A model-made case so lost the catalog.
+The scan now waits for a round of checkpoints of all the node's replicas, after which no restart reads an earlier record. Scanning the WAL would have found the damage without repairing it. Concurrent scans share a round.
+The first three versions of the case passed without the fix, because with few groups each one scans that node in its first removal.
 
 **Tests.** `replication_factors.reduction_to_corrupt_*`.

@@ -65,6 +65,8 @@ public final class Checkpointer {
   private final CheckpointSchedule schedule;
   private final WalPurger purger;
   private final SlicedWork sweep;
+  private final List<Runnable> nextRoundCallbacks = new ArrayList<>();
+  private List<Runnable> roundCallbacks = List.of();
   private Registry registry;
   private int pendingCheckpointCount;
   private boolean roundEscalated;
@@ -161,6 +163,14 @@ public final class Checkpointer {
         });
   }
 
+  /**
+   * Runs {@code callback} when all replicas have durable manifests from after this call. No restart
+   * then needs an earlier record of the WAL.
+   */
+  public void requestRound(Runnable callback) {
+    nextRoundCallbacks.add(callback);
+  }
+
   /** Records that {@code replica} has a durable manifest, so that the loss of that file shows. */
   public void publishCreation(Replica replica, Runnable callback) {
     TrackedReplica tracked = requireNonNull(trackedReplicas.get(replica));
@@ -250,6 +260,7 @@ public final class Checkpointer {
       boolean replaying = position < schedule.getThresholdBytes() && !hasAppliedRecoveredLogs();
       boolean due =
           isOverdue()
+              || !nextRoundCallbacks.isEmpty()
               || (newBytes >= schedule.getThresholdBytes() && !replaying)
               || (schedule.hasIntervalElapsed() && (newBytes > 0 || hasUncapturedEntries()));
       if (due && !isWaitingForReplay()) {
@@ -291,7 +302,10 @@ public final class Checkpointer {
   }
 
   private void startRound() {
-    long durationNanos = schedule.startRound(log.getAppendedBytes());
+    roundCallbacks = List.copyOf(nextRoundCallbacks);
+    nextRoundCallbacks.clear();
+    long pacedNanos = schedule.startRound(log.getAppendedBytes());
+    long durationNanos = roundCallbacks.isEmpty() ? pacedNanos : 0;
     BiConsumer<List<SegmentId>, Runnable> sync =
         (ids, callback) -> store.syncGradually(ids, durationNanos, callback);
     roundEscalated = false;
@@ -315,6 +329,7 @@ public final class Checkpointer {
       log.getWal().release(sequence);
       schedule.finishRound();
       sweepNeeded = true;
+      roundCallbacks.forEach(Runnable::run);
     }
   }
 

@@ -143,7 +143,8 @@ final class RemainingCopyCheck {
             replica.getMember().replicaId(),
             configurationIndex,
             store.advanceVerificationSequence());
-    host.getCheckpointer().checkpointUrgently(replica, () -> scan.manifestWritten = true);
+    // A damaged WAL record that any replica needs would void all replicas of the node.
+    host.getCheckpointer().requestRound(() -> scan.manifestWritten = true);
     return scan;
   }
 }
