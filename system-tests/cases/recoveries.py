@@ -167,7 +167,7 @@ def test_dry_run_before_catalog_election(cluster):
     check_equal(f"{lost_count=}", "lost_count=0")
 
 
-def check_cut_off_majority(cluster, try_recovery):
+def check_cut_off_majority(cluster, try_recovery, cut_links=None):
     """The lost majority still runs and is reachable by clients. A control run kills it.
 
     try_recovery returns whether the group was recovered.
@@ -182,7 +182,7 @@ def check_cut_off_majority(cluster, try_recovery):
     if cluster.is_control:
         cluster.kill_nodes(lost_ids)
     else:
-        cluster.cut_links(lost_ids)
+        (cut_links or cluster.cut_links)(lost_ids)
     time.sleep(10)
     is_recovered = try_recovery()
     check_condition(is_recovered or not cluster.is_control, "the recovery was refused")
@@ -235,6 +235,48 @@ def test_majority_behind_blocked_admin_ports(cluster):
         return not result.returncode
 
     check_cut_off_majority(cluster, try_recovery)
+
+
+def check_api_beside_cut_off_majority(cluster, field_names):
+    """Only the peer ports are blocked. The request repeats field_names from its dry run."""
+
+    def block_peer_ports(lost_ids):
+        other_ids = sorted(set(cluster.nodes) - set(lost_ids))
+        port = cluster.nodes[1].ports["peer"]
+        network.set_rules(
+            [
+                network.create_drop_rule(sender_ids, receiver_ids, f"tcp {field} {port}")
+                for sender_ids, receiver_ids in ((lost_ids, other_ids), (other_ids, lost_ids))
+                for field in ("sport", "dport")
+            ]
+        )
+
+    def try_recovery():
+        body = {"group": 2, "accept_data_loss": True}
+        plan = cluster.require_admin("/v1/recovery", body | {"dry_run": True}, 1)
+        body |= {name: plan[name] for name in field_names}
+        result = cluster.call_admin("/v1/recovery", body, [1])
+        if "plan_id" not in result:
+            check_condition("are not lost" in str(result), result)
+            return False
+        wait_until(
+            "the recovery ends",
+            lambda: not cluster.require_admin("/v1/recovery", node_id=1)["running"],
+            30,
+        )
+        return True
+
+    check_cut_off_majority(cluster, try_recovery, block_peer_ports)
+
+
+@mark_ci
+def test_api_beside_cut_off_majority(cluster):
+    check_api_beside_cut_off_majority(cluster, ["lost_nodes"])
+
+
+@mark_slow
+def test_confirmed_plan_beside_cut_off_majority(cluster):
+    check_api_beside_cut_off_majority(cluster, ["generation", "plan_id"])
 
 
 @mark_ci

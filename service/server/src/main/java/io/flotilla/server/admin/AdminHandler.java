@@ -25,6 +25,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AttributeKey;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -144,9 +145,7 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
   private void executeRequest(
       ChannelHandlerContext context, AdminRequest request, AdminSender sender) {
     // The response is encoded on this connection's event loop, to keep the node thread free.
-    backend.executeRequest(
-        request,
-        sender,
+    Consumer<AdminResponse> responder =
         response -> {
           if (response instanceof Failure && !sender.isAttempted()) {
             context.channel().attr(EXTRA_HEADERS).set(Map.of(AdminCall.NO_EFFECT_HEADER, true));
@@ -154,7 +153,14 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
           if (context.channel().isActive()) {
             context.executor().execute(() -> sendResponse(context, response));
           }
-        });
+        };
+    Runnable execution = () -> backend.executeRequest(request, sender, responder);
+    if (request instanceof AdminRequest.RecoverGroup recovery && !recovery.dryRun()) {
+      LostVoterProbe.checkRequest(
+          backend, recovery, () -> context.executor().execute(execution), responder);
+    } else {
+      execution.run();
+    }
   }
 
   private AdminSender createSender(Channel channel, FullHttpRequest request) {

@@ -5,6 +5,7 @@ import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.console.Formats;
 import io.flotilla.server.admin.AdminCall;
+import io.flotilla.server.admin.LostVoterProbe;
 import io.flotilla.server.transport.HostAndPort;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -45,7 +46,7 @@ final class LostNodeCheck {
       Optional<HostAndPort> adminAddress =
           HostAndPort.parseAddress(node.adminAddress())
               .filter(address -> answersLivenessCheck(node.id(), address));
-      if (isSilentToPeers(node)
+      if (LostVoterProbe.isSilentToPeers(node)
           && (adminAddress.isPresent()
               ? !isForeign(node.id(), clusterId, connectionFactory.apply(adminAddress.get()))
               : HostAndPort.parseAddress(node.kafkaAddress())
@@ -59,11 +60,6 @@ final class LostNodeCheck {
           "nodes %s are not lost: their admin or Kafka ports answer, but they do not reach the other nodes. They could acknowledge appends that the recovered group never gets. Repair their peer connections, or stop them."
               .formatted(Formats.formatValue(runningIds)));
     }
-  }
-
-  /** The state of a node in maintenance does not show that it is down. */
-  private static boolean isSilentToPeers(AdminResponse.NodeStatus node) {
-    return node.state() == AdminResponse.NodeState.DOWN || Boolean.FALSE.equals(node.running());
   }
 
   private static Socket openSocket(HostAndPort address) throws IOException {
