@@ -18,3 +18,4 @@ behind a proxy they keep only the probe.
 No server can close that for a request by name. In one run, a proxy forwards a request whose client has left. In another, a new client behind the same proxy sends the same bytes
 at that moment, and waits. The node receives the same packets in both, and must execute the second. Its timeout field is a duration, which starts on arrival. Refusing every name
 that was ever deleted, as the HTTP API does, would make such topics undeletable for the clients that cannot send a topic ID. Kafka was not run for this case.
+For clients that repeat a request, [the previous response dates it](../bugs/0.5/admin-requests-behind-a-proxy.md).

@@ -24,6 +24,10 @@ topic within 4 s. After its first second the refusal covers only extended topics
 **What stays open.** A call that has only new partitions sends no request at all, and the client refreshes only by its own timer or after an error. So no server can affect it. The first request of a
 connection without Metadata is trusted, as are waiting calls that take over 4 s to be refused or, after the first second, have a round trip above 200 ms, and a request with `acks: 0` is processed, because its client would not notice a refusal.
 
+A second reading of the source confirmed the first sentence. With no known partition, `sendMessages` calls neither `findBroker` nor `produce`, and resolves with `[]` without any I/O. Only three things end the validity of its metadata:
+the client's own timer, a new topic, and the failure of a request in flight. A closed idle connection is none of them. Announcing partitions in advance would change the partition of every key.
+Apache Kafka 4.4 loses the same call (`kafkajs_split_calls.apache_kafka_loses_call_for_new_partition`).
+
 **Cost.** A stall of 1 to 2.5 s and up to three retries per kafkajs producer and extension of a topic that it uses, or 4 s and four retries for a busy one that uses no new partition; without retries, the calls of that second fail. One retry for idempotent Sarama with Produce versions 5 to 7.
 
 **Tests.** `KafkajsErrorsTest.extensionRefusesOnlyClientThatOmitsUnknownPartitions` and `extended_topics.calls_for_old_and_new_partition`, with 20 concurrent calls, and `kafkajs_extension_races`.

@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * policy.
  */
 final class FencedCaller {
-  /** A client can give up without closing its connection, but is assumed to wait this long. */
-  private static final long MIN_SENDER_TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
 
   private static final long RETRY_INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
 
@@ -190,7 +188,7 @@ final class FencedCaller {
     private void sendFenced(RequestFence fence) {
       Authorization authorization = leaderAuthorizes() ? sender.findAuthorization() : null;
       long overdueNanos =
-          Math.max(0, scheduler.getNanoTime() - arrivalNanos - MIN_SENDER_TIMEOUT_NANOS);
+          Math.max(0, scheduler.getNanoTime() - arrivalNanos - RequestSender.MIN_TIMEOUT_NANOS);
       groupClient.call(
           CATALOG_GROUP_ID,
           endpoint.fencedEndpoint(),
@@ -208,6 +206,7 @@ final class FencedCaller {
             } else if (overdueNanos == 0 || refusal.equals(RequestFences.EXPIRED)) {
               retryAttempt();
             } else {
+              sender.handleConflict();
               stopReason =
                   "Another request can have changed %s while this one was delayed; check the result, and send it again"
                       .formatted(refusal.reason());

@@ -79,7 +79,14 @@ public final class DeleteRecordsHandler implements ApiHandler {
     if (deletions.isEmpty()) {
       request.sendResponse(response);
     } else {
-      RequestSender sender = request.getConnection().createSender(body.timeoutMs());
+      RequestSender sender = request.createChangeSender(body.timeoutMs());
+      if (request.client().profile.toleratesBackdating()
+          && sender.getQueuedNanos() >= RequestSender.MIN_TIMEOUT_NANOS
+          && deletions.stream().anyMatch(deletion -> deletion.offset == END_OFFSET)) {
+        // The client can have given up before the latest appends.
+        sender.handleConflict();
+        return;
+      }
       request.<DeleteRecordsResponseData>callNode(
           callback -> runDeletions(deletions, sender, () -> callback.accept(response)),
           request::sendResponse);

@@ -54,7 +54,7 @@ record PolicyCalls(Backend backend, Request request) {
       BiConsumer<TopicService, Consumer<PolicyResult>> change,
       boolean isRemoval,
       Consumer<ApiError> continuation) {
-    var sender = request.getConnection().createSender(/* timeoutMillis= */ 0);
+    var sender = request.createChangeSender(/* timeoutMillis= */ 0);
     request.<PolicyResult>callNode(
         callback -> change.accept(backend.topicService().bindSender(sender), callback),
         result ->

@@ -83,7 +83,7 @@ final class TopicChangeBatch {
       request.sendResponse(response);
       return;
     }
-    RequestSender sender = request.getConnection().createSender(timeoutMillis);
+    RequestSender sender = request.createChangeSender(timeoutMillis);
     request.<List<TopicChange.Result>>callNode(
         callback ->
             backend.topicService().bindSender(sender).changeTopics(changes, validateOnly, callback),

@@ -33,6 +33,21 @@ public final class ClientProfile {
 
   private Software software = Software.POSSIBLY_KAFKAJS;
 
+  private boolean hasSentKafkajsMetadata;
+
+  public void recordMetadataRequest(Request request) {
+    hasSentKafkajsMetadata = needsSingleLeader(request);
+  }
+
+  /**
+   * Returns whether an admin request can count as sent at the connection's previous response. The
+   * Java client repeats a request after a disconnection, and kafkajs requests Metadata before each.
+   * Other clients would fail after an idle time in which another one has changed the subject.
+   */
+  public boolean toleratesBackdating() {
+    return software == Software.JAVA || hasSentKafkajsMetadata;
+  }
+
   /** {@code softwareName} is empty if {@code version} has none or is not served. */
   public void recordApiVersionsRequest(short version, String softwareName) {
     if (softwareName.equals(JAVA_CLIENT_NAME)) {

@@ -1,6 +1,7 @@
 package io.flotilla.kafka.api;
 
 import io.flotilla.common.log.PartitionService;
+import io.flotilla.common.log.RequestSender;
 import io.flotilla.common.security.Permission;
 import io.flotilla.common.security.ResourceType;
 import io.flotilla.kafka.network.Connection;
@@ -33,6 +34,13 @@ public record Request(
 
   public Connection getConnection() {
     return client.connection;
+  }
+
+  /** Returns the sender of a request that can delete records, or undo a later change. */
+  public RequestSender createChangeSender(int timeoutMillis) {
+    return client.profile.toleratesBackdating()
+        ? getConnection().createBackdatedSender(timeoutMillis)
+        : getConnection().createSender(timeoutMillis);
   }
 
   /**

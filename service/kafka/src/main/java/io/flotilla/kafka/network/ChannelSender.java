@@ -72,6 +72,11 @@ public final class ChannelSender implements RequestSender {
   private final long arrivalNanos;
   private final long timeoutNanos;
   private long checkStartNanos;
+
+  /** Counts against later changes, but not towards the request's timeout. */
+  private long backdatingNanos;
+
+  private boolean closesAtConflict;
   private @Nullable ConnectionProbe probe;
   private BooleanSupplier isMemoryContended = () -> false;
   private @Nullable RecentAcknowledgment acknowledgment;
@@ -122,6 +127,13 @@ public final class ChannelSender implements RequestSender {
     return this;
   }
 
+  /** The client can have sent the request at any time from {@code earliestSendNanos} on. */
+  ChannelSender backdateRequest(long earliestSendNanos) {
+    backdatingNanos = Math.max(0, arrivalNanos - earliestSendNanos);
+    closesAtConflict = true;
+    return this;
+  }
+
   public ChannelSender withAuthorization(@Nullable Authorization requestAuthorization) {
     authorization = requestAuthorization;
     return this;
@@ -140,7 +152,14 @@ public final class ChannelSender implements RequestSender {
 
   @Override
   public long getQueuedNanos() {
-    return System.nanoTime() - arrivalNanos;
+    return System.nanoTime() - arrivalNanos + backdatingNanos;
+  }
+
+  @Override
+  public void handleConflict() {
+    if (closesAtConflict) {
+      var _ = channel.close();
+    }
   }
 
   @Override
@@ -160,7 +179,7 @@ public final class ChannelSender implements RequestSender {
     if (!channel.isActive()
         || (access != null && !access.confirmAccess())
         || stalls.hasStalledSince(arrivalNanos)
-        || getQueuedNanos() >= timeoutNanos) {
+        || System.nanoTime() - arrivalNanos >= timeoutNanos) {
       completeChecks(false);
       return;
     }

@@ -65,6 +65,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** The same for the request that is being processed. */
   private long requestArrivalNanos;
 
+  /** The time of the last response before the oldest unprocessed input, or of the acceptance. */
+  private long previousResponseNanos = System.nanoTime();
+
   /** Whether the frame at the front has been admitted, and has asked for a reservation. */
   private boolean memoryRequested;
 
@@ -276,6 +279,15 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     return createSender(timeoutMillis, /* needsProbe= */ true);
   }
 
+  /**
+   * As {@link #createSender(int)}, for a request that can have waited in a proxy since the previous
+   * response. A conflict closes the connection, so only a client that still waits repeats it.
+   */
+  public RequestSender createBackdatedSender(int timeoutMillis) {
+    return createSender(timeoutMillis, /* needsProbe= */ true)
+        .backdateRequest(previousResponseNanos);
+  }
+
   private ChannelSender createSender(int timeoutMillis, boolean needsProbe) {
     // The length of a response below 16 MiB begins with 0.
     var response =
@@ -341,6 +353,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (input.isEmpty()) {
       inputArrivalNanos = group.stalls.getEarliestArrivalNanos();
+      previousResponseNanos = responses.getLastFlushNanos(previousResponseNanos);
     }
     input.addBytes((ByteBuf) message);
     runGuarded(processTask);
@@ -375,7 +388,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Ends this connection, whose channel is open and deregistered. */
   ConnectionHandover.State detachFromChannel() {
-    var state = new ConnectionHandover.State(processor, input.takeBytes(), inputArrivalNanos);
+    if (input.isEmpty()) {
+      previousResponseNanos = responses.getLastFlushNanos(previousResponseNanos);
+    }
+    var state =
+        new ConnectionHandover.State(
+            processor, input.takeBytes(), inputArrivalNanos, previousResponseNanos);
     channel.pipeline().remove(this);
     return state;
   }
@@ -383,6 +401,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** Continues where the predecessor on a handshake loop has ended. */
   void attachToChannel(ConnectionHandover.State state) {
     inputArrivalNanos = state.inputArrivalNanos();
+    previousResponseNanos = state.previousResponseNanos();
     input.addBytes(state.unreadBytes());
     inputShutDown = channel instanceof DuplexChannel duplex && duplex.isInputShutdown();
     channel.pipeline().addLast(this);

@@ -14,7 +14,11 @@ record ConnectionHandover(
     EventLoop eventLoop, ConnectionGroup group, RequestProcessor.Factory processorFactory) {
 
   /** What a connection passes to its successor, which takes ownership of {@code unreadBytes}. */
-  record State(RequestProcessor processor, ByteBuf unreadBytes, long inputArrivalNanos) {}
+  record State(
+      RequestProcessor processor,
+      ByteBuf unreadBytes,
+      long inputArrivalNanos,
+      long previousResponseNanos) {}
 
   /** Called on the handshake loop. {@code connection} is suspended and has no pending response. */
   void moveConnection(Connection connection) {

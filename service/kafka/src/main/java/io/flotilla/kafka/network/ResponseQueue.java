@@ -92,6 +92,11 @@ final class ResponseQueue {
     return isBlocked() && lastProgressNanos - cutoffNanos < 0;
   }
 
+  /** Returns {@code defaultNanos} before the first response. */
+  long getLastFlushNanos(long defaultNanos) {
+    return flushed ? lastFlushNanos : defaultNanos;
+  }
+
   boolean hasFlushedSince(long cutoffNanos) {
     return flushed && lastFlushNanos - cutoffNanos >= 0;
   }
