@@ -149,6 +149,32 @@ def test_two_snapshots_among_five_voters(cluster):
     check_no_loss(cluster, acknowledged, holder_id=3)
 
 
+@mark_slow
+def test_snapshots_of_all_voters_beside_catalog(cluster):
+    """The catalog has heard of the lost appends. A control run reboots without the snapshots."""
+    disks = {node_id: LoopFileSystem(cluster, node_id, 600) for node_id in (4, 5, 6)}
+    for node_id, disk in disks.items():
+        cluster.nodes[node_id].state_directory = disk.mount_point / "state"
+        cluster.nodes[node_id].change_boot_id()
+    partition = cluster.create_separate_partition()
+    check_condition(wire.append_values(cluster, partition, [b"first"]), "The first append failed")
+    snapshots = {node_id: disk.take_snapshot() for node_id, disk in disks.items()}
+    lost = wire.append_values(cluster, partition, wire.create_values("after-snapshot", 100))
+    time.sleep(3)
+
+    cluster.kill_nodes(list(disks))
+    for node_id, disk in disks.items():
+        if not cluster.is_control:
+            disk.mount_snapshot(snapshots[node_id])
+        cluster.nodes[node_id].change_boot_id()
+    cluster.start_nodes(list(disks))
+    if poll_until(lambda: "lost committed entries" in str(cluster.list_problems()), 15):
+        cluster.recover_group(2)
+    later = wire.append_values(cluster, partition, [b"after-rollback"])
+    check_condition(lost and later, "An append failed")
+    check_equal(f"reused_offsets={sorted(lost.keys() & later.keys())}", "reused_offsets=[]")
+
+
 def test_snapshot_from_before_setting_was_turned_off(cluster):
     """The snapshot has auto_confirm_reboots on. In a control run, it follows the change."""
     disk, snapshots = initialize_cluster(cluster), {}

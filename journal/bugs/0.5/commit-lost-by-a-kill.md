@@ -14,7 +14,7 @@
 
 **Cost.** A write of 32 bytes to mapped memory per applied entry, without a system call, and 4 KiB of `/dev/shm` per replica until the reboot. Not timed.
 
-**What remains.** All of these need a rollback outside the failure model.
+**What remained.** All of these need a rollback outside the failure model. Later entries take up the [first](appends-overwritten-after-a-reboot.md), the [second](second-owner-recovered-early.md) and the [third](catalog-resumed-in-its-term.md).
 
 - A holder that loses power within those 200 ms, or a follower that has not heard the commit, has the same state as one with an append that never committed. The second option would cover the first of them.
 - A second owner's appends are given up without an export if its group is recovered before a reconciliation has closed it. No fix was tried.
@@ -23,6 +23,5 @@
   voter that fails after the stop, and each restart beside a dead voter would need a confirmation.
 
 **Tests.** `UnnoticedRollbackTest.leaderThatIsKilledDirectlyAfterCommitExportsAppendThatGroupHasLost` and `block_snapshots.wrong_confirmation_after_kill_at_commit`.
-`leaderThatLosesPowerDirectlyAfterCommitIsOverwritten` is an expected failure.
 
 **A regression.** At first, a replica that could not create its file stopped the node. A model-made test so stopped all three nodes with a full `/dev/shm`. The replica now logs a warning, and runs without the file (`full_shared_memory`).

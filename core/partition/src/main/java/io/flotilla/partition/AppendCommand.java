@@ -43,6 +43,16 @@ public final class AppendCommand {
     }
   }
 
+  /** Passes a copy of each batch of {@code payload} to {@code consumer}, with its partition ID. */
+  public static void forEachBatch(byte[] payload, ObjIntConsumer<byte[]> consumer) {
+    splitCommand(
+        payload,
+        (command, partitionId) ->
+            consumer.accept(
+                Arrays.copyOfRange(command, HEADER_BYTES + Integer.BYTES, command.length),
+                partitionId));
+  }
+
   /** Adds the records of each batch in {@code payload} to the count of its partition's ID. */
   public static void countRecords(byte[] payload, Map<Integer, Long> recordCounts) {
     ByteBuffer source = ByteBuffer.wrap(payload).position(HEADER_BYTES);

@@ -2,6 +2,7 @@ package io.flotilla.partition;
 
 import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.schema.Since;
+import io.flotilla.storage.segment.SegmentInfo;
 import io.flotilla.storage.segment.SegmentStore;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -126,6 +127,27 @@ public final class GroupRecoveryState {
     return Collections.unmodifiableSet(incompleteIds);
   }
 
+  /** Returns null unless the group is suspended. The result has no index and no footer. */
+  public @Nullable SegmentInfo findLastCommittedSegment(OwnedPartition partition) {
+    if (!suspended) {
+      return null;
+    }
+    long endOffset = committedEndOffsets.getOrDefault(partition.getPartitionId(), Long.MAX_VALUE);
+    return partition.getClosedSegments().reversed().stream()
+        .filter(segment -> segment.id().baseOffset() < endOffset)
+        .findFirst()
+        .map(
+            last ->
+                new SegmentInfo(
+                    last.id(),
+                    last.endOffset(),
+                    last.getFooterPosition(),
+                    last.maxTimestamp(),
+                    /* footerBytes= */ 0,
+                    /* footerCrc= */ 0))
+        .orElse(null);
+  }
+
   /** Returns null unless the partition is read-only. */
   public @Nullable Long findLostBelowOffset(int partitionId) {
     return isReadOnly(partitionId) ? lostBelowOffsets.get(partitionId) : null;
@@ -207,6 +229,13 @@ public final class GroupRecoveryState {
     if (suspended && move.epoch() > closedEpoch) {
       OwnedPartition outdated = target.partitions.get(move.partitionId());
       if (outdated != null) {
+        SegmentInfo last = findLastCommittedSegment(outdated);
+        if (last != null
+            && handoff.history().stream()
+                .flatMap(range -> range.segments().stream())
+                .noneMatch(segment -> segment.canContinue(last))) {
+          preserveSegments(outdated, target.store);
+        }
         relinquishPartition(
             outdated,
             handoff.history().stream()
@@ -236,6 +265,9 @@ public final class GroupRecoveryState {
         for (int partitionId : relinquish.partitionIds()) {
           OwnedPartition partition = target.partitions.get(partitionId);
           if (partition != null && partition.getOwnership().epoch() < fenceEpoch) {
+            if (relinquish.unmatchedIds().contains(partitionId)) {
+              preserveSegments(partition, target.store);
+            }
             relinquishPartition(partition, relinquish.continuedIds().contains(partitionId), target);
           }
         }
@@ -326,6 +358,11 @@ public final class GroupRecoveryState {
     if (!partition.getRemoteHistory().isEmpty()) {
       incompleteIds.add(partition.getPartitionId());
     }
+  }
+
+  /** A group that has lost a seal has acknowledged appends beside the partition's later owner. */
+  private static void preserveSegments(OwnedPartition partition, SegmentStore store) {
+    store.preserveSegments(partition.getClosedSegments().stream().map(SegmentInfo::id).toList());
   }
 
   private void relinquishPartition(OwnedPartition partition, boolean continued, Target target) {

@@ -22,9 +22,12 @@ public sealed interface RecoveryStep {
   /**
    * Ends an outdated ownership. Its segments become a held copy, the open one only for {@code
    * continuedIds}.
+   *
+   * @param unmatchedIds the partitions that can have records which their later owner lacks
    */
   @Tag(0x06177f3c)
-  record Relinquish(List<Integer> partitionIds, List<Integer> continuedIds)
+  record Relinquish(
+      List<Integer> partitionIds, List<Integer> continuedIds, @Since(5) List<Integer> unmatchedIds)
       implements RecoveryStep {}
 
   /**

@@ -32,7 +32,7 @@ public record EntryId(long term, long index, @Since(3) long leadershipId)
   }
 
   /** Returns the ID of {@code next}, which follows this entry. */
-  EntryId getSuccessorId(Entry next) {
+  public EntryId getSuccessorId(Entry next) {
     long sameTermId = next.term() == term ? leadershipId : NO_LEADERSHIP_ID;
     return new EntryId(
         next.term(),

@@ -2,6 +2,9 @@ package io.flotilla.catalog.controller;
 
 import io.flotilla.cluster.protocol.CleanerStall;
 import io.flotilla.cluster.protocol.NodeReport;
+import io.flotilla.cluster.protocol.Recovery;
+import io.flotilla.cluster.protocol.TermHistory;
+import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.GroupHealth;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.raft.EntryId;
@@ -115,7 +118,7 @@ final class NodeMonitor {
     for (NodeReport.Replica replica : report.replicas()) {
       Leader known = leaders.get(replica.groupId());
       NodeReport.Leadership leadership = replica.leadership();
-      if (leadership != null && (known == null || replica.term() >= known.term())) {
+      if (leadership != null && !isBehindLastLeader(replica, leadership)) {
         leaders.put(replica.groupId(), new Leader(nodeId, replica.term(), leadership));
         changed |=
             known == null
@@ -126,6 +129,24 @@ final class NodeMonitor {
       }
     }
     return changed;
+  }
+
+  /**
+   * Returns whether the leader {@code replica} has an earlier term than the last recorded one, or
+   * lacks an entry that the latter has committed. It is then deposed, or its quorum is rolled back.
+   */
+  boolean isBehindLastLeader(NodeReport.Replica replica, NodeReport.Leadership leadership) {
+    if (replica.term() < getLastLeaderTerm(replica.groupId())) {
+      return true;
+    }
+    List<EntryId> knownEntries = listCommittedEntries(replica.groupId());
+    List<EntryId> entries = leadership.committedEntries();
+    return replica.groupId() != Topology.CATALOG_GROUP_ID
+        && !knownEntries.isEmpty()
+        && !entries.isEmpty()
+        && Recovery.getGeneration(entries.getLast().index())
+            == Recovery.getGeneration(knownEntries.getLast().index())
+        && TermHistory.createFromReport(entries).excludesEntry(knownEntries.getLast());
   }
 
   private static List<Long> listReplicaIds(NodeReport report) {

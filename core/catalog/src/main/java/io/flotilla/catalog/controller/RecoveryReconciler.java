@@ -112,7 +112,8 @@ final class RecoveryReconciler {
 
   /**
    * A quorum that follows a leader of an earlier term, after a later one has committed an entry,
-   * has lost that entry. It would assign offsets again, so it waits for a recovery.
+   * has lost that entry. So has one whose log excludes a reported commit. It would assign offsets
+   * again, so it waits for a recovery.
    */
   private void closeRolledBackGroups(NodeReport report) {
     int nodeId = report.node().nodeId();
@@ -121,7 +122,7 @@ final class RecoveryReconciler {
       NodeReport.Leadership leadership = replica.leadership();
       if (groupId == CATALOG_GROUP_ID
           || leadership == null
-          || replica.term() >= context.nodes().getLastLeaderTerm(groupId)
+          || !context.nodes().isBehindLastLeader(replica, leadership)
           || Recovery.getGeneration(leadership.configuration().index())
               != steps.getGeneration(groupId)
           || !context.isUp(nodeId)) {

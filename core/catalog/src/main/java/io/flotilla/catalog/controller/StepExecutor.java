@@ -131,7 +131,8 @@ final class StepExecutor {
       // A rolled-back catalog can reuse a term, but not the random process ID.
       long leadershipId = environment.processId() + log.getTerm();
       log.propose(
-          CatalogCommand.CODEC.encode(command.withLeadershipId(leadershipId)),
+          CatalogCommand.CODEC.encode(
+              command.withChangeId(leadershipId, getMessenger().getFormatVersion() >= 5)),
           applied -> failures.runGuarded(() -> callback.accept(applied)));
     }
   }

@@ -7,6 +7,7 @@ import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.PartitionTable;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.Recovery;
+import io.flotilla.storage.segment.SegmentInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -200,7 +201,37 @@ public final class OwnershipPlanner {
             outdated.stream()
                 .filter(this::isContinued)
                 .map(Recovery.Ownership::partitionId)
+                .toList(),
+            outdated.stream()
+                .filter(ownership -> isUnmatched(groupId, ownership))
+                .map(Recovery.Ownership::partitionId)
                 .toList());
+  }
+
+  /**
+   * Returns whether no later ownership shows the last records of the outdated {@code ownership}. A
+   * survivor that has merely missed a seal has a prefix of the later log. A second owner has not.
+   */
+  private boolean isUnmatched(int groupId, Recovery.Ownership ownership) {
+    SegmentInfo last = ownership.lastSegment();
+    if (last == null || isDeleted(ownership.partitionId())) {
+      return false;
+    }
+    int ownerId = requireNonNull(latestClaims.get(ownership.partitionId())).groupId;
+    SegmentInfo copy =
+        ownerId == groupId
+            ? null
+            : voterSegments.findPrefix(
+                Recovery.SegmentQuery.createScan(ownerId, last, last.endOffset()));
+    if (copy != null && copy.endOffset() == last.endOffset()) {
+      return copy.sizeBytes() != last.sizeBytes() || copy.maxTimestamp() != last.maxTimestamp();
+    }
+    return streamLaterSegments(ownership).noneMatch(segment -> segment.canContinue(last));
+  }
+
+  private boolean isDeleted(int partitionId) {
+    return partitionId < state.getPartitions().getIdLimit()
+        && state.getPartitions().isDeleted(partitionId);
   }
 
   /** A seal or a held copy of a later epoch shows that there has been a later owner. */
@@ -210,22 +241,25 @@ public final class OwnershipPlanner {
     return requireNonNull(latestClaims.get(partitionId)).groupId != groupId
         || (seal != null && seal.epoch() > ownership.epoch())
         || listHeldCopies(partitionId).stream().anyMatch(copy -> copy.epoch() > ownership.epoch())
-        || (partitionId < state.getPartitions().getIdLimit()
-            && state.getPartitions().isDeleted(partitionId));
+        || isDeleted(partitionId);
   }
 
   /** Returns whether a later ownership continues exactly where this one ends. */
   private boolean isContinued(Recovery.Ownership ownership) {
     long endOffset = ownership.endOffset();
+    return streamLaterSegments(ownership)
+        .anyMatch(
+            segment -> segment.endOffset() == endOffset || segment.id().baseOffset() == endOffset);
+  }
+
+  private Stream<SegmentInfo> streamLaterSegments(Recovery.Ownership ownership) {
     return Stream.concat(
             requireNonNull(latestClaims.get(ownership.partitionId()))
                 .ownership
                 .remoteHistory()
                 .stream(),
             listHeldCopies(ownership.partitionId()).stream())
-        .flatMap(copy -> copy.segments().stream())
-        .anyMatch(
-            segment -> segment.endOffset() == endOffset || segment.id().baseOffset() == endOffset);
+        .flatMap(copy -> copy.segments().stream());
   }
 
   /**

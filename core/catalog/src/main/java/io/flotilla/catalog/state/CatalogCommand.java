@@ -26,9 +26,15 @@ import org.jspecify.annotations.Nullable;
 public sealed interface CatalogCommand {
   Codec<CatalogCommand> CODEC = Codec.create(CatalogCommand.class);
 
-  /** Returns this command with {@link ChangeId#leadershipId}, if the version vector records it. */
-  default CatalogCommand withLeadershipId(long id) {
+  /** Returns this command with the parts of its {@link ChangeId}, if the version vector has one. */
+  default CatalogCommand withChangeId(long id, boolean withDigest) {
     return this;
+  }
+
+  private static long computeDigest(CatalogCommand command, boolean withDigest) {
+    return withDigest
+        ? UUID.nameUUIDFromBytes(CODEC.encode(command)).getMostSignificantBits()
+        : ChangeId.NO_DIGEST;
   }
 
   /** The first command. {@code groupNodeIds} has the nodes of data groups 1, 2, and so on. */
@@ -102,7 +108,8 @@ public sealed interface CatalogCommand {
       AccessChange change,
       @Since(3) boolean raisesTopicsVersion,
       @Since(3) long leadershipId,
-      @Since(4) long atMillis)
+      @Since(4) long atMillis,
+      @Since(5) long digest)
       implements CatalogCommand {
     public ChangeAccess(AccessChange change) {
       this(change, /* atMillis= */ 0);
@@ -110,12 +117,18 @@ public sealed interface CatalogCommand {
 
     /** A deletion revokes the certificates issued until {@code atMillis}, unless that is 0. */
     public ChangeAccess(AccessChange change, long atMillis) {
-      this(change, /* raisesTopicsVersion= */ true, ChangeId.NO_LEADERSHIP_ID, atMillis);
+      this(
+          change,
+          /* raisesTopicsVersion= */ true,
+          ChangeId.NO_LEADERSHIP_ID,
+          atMillis,
+          ChangeId.NO_DIGEST);
     }
 
     @Override
-    public CatalogCommand withLeadershipId(long id) {
-      return new ChangeAccess(change, raisesTopicsVersion, id, atMillis);
+    public CatalogCommand withChangeId(long id, boolean withDigest) {
+      return new ChangeAccess(
+          change, raisesTopicsVersion, id, atMillis, computeDigest(this, withDigest));
     }
   }
 
@@ -176,7 +189,8 @@ public sealed interface CatalogCommand {
       @Since(3) boolean recordsDeletions,
       @Since(3) long leadershipId,
       @Since(4) boolean recordsNames,
-      @Since(4) List<Integer> stoppedGroupIds)
+      @Since(4) List<Integer> stoppedGroupIds,
+      @Since(5) long digest)
       implements CatalogCommand {
     public ChangeTopics(List<TopicChange> changes) {
       this(changes, /* recordsNames= */ false, List.of());
@@ -190,12 +204,19 @@ public sealed interface CatalogCommand {
           /* recordsDeletions= */ true,
           ChangeId.NO_LEADERSHIP_ID,
           recordsNames,
-          stoppedGroupIds);
+          stoppedGroupIds,
+          ChangeId.NO_DIGEST);
     }
 
     @Override
-    public CatalogCommand withLeadershipId(long id) {
-      return new ChangeTopics(changes, recordsDeletions, id, recordsNames, stoppedGroupIds);
+    public CatalogCommand withChangeId(long id, boolean withDigest) {
+      return new ChangeTopics(
+          changes,
+          recordsDeletions,
+          id,
+          recordsNames,
+          stoppedGroupIds,
+          computeDigest(this, withDigest));
     }
   }
 

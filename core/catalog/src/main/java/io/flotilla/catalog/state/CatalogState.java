@@ -390,7 +390,7 @@ public final class CatalogState {
   private void changeAccess(CatalogCommand.ChangeAccess command) {
     AccessChange change = command.change();
     history.recordChange(
-        new ChangeId(command.leadershipId(), getNextVersion()),
+        new ChangeId(command.leadershipId(), getNextVersion(), command.digest()),
         AccessRules.isApplicable(accessPolicy, change) ? change : null);
     accessPolicy = AccessRules.applyChange(accessPolicy, change, command.atMillis());
     if (command.raisesTopicsVersion()) {
@@ -424,7 +424,8 @@ public final class CatalogState {
       deletedCreationIds.removeFirst();
     }
     history.recordChange(
-        new ChangeId(command.leadershipId(), getNextVersion()), /* accessChange= */ null);
+        new ChangeId(command.leadershipId(), getNextVersion(), command.digest()),
+        /* accessChange= */ null);
     topicsVersion = getNextVersion();
   }
 }

@@ -52,7 +52,7 @@ final class OwnershipPlannerTest {
   }
 
   private static Recovery.Inventory createInventory(int epoch, int closedEpoch, boolean suspended) {
-    var ownership = new Recovery.Ownership(0, epoch, 0, List.of(), null, 0);
+    var ownership = new Recovery.Ownership(0, epoch, 0, List.of(), null, 0, null);
     return new Recovery.Inventory(
         1, false, closedEpoch, suspended, List.of(ownership), List.of(), List.of(), 0);
   }

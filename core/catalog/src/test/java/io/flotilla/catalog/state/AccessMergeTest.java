@@ -11,8 +11,10 @@ import io.flotilla.common.security.Permission;
 import io.flotilla.common.security.ResourceType;
 import io.flotilla.common.security.Role;
 import io.flotilla.common.security.User;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** Replays merges of release 0.3, after two states have changed users beyond a common prefix. */
@@ -98,6 +100,55 @@ final class AccessMergeTest {
     assertThat(restored.state.createTopology().versionVector()).hasSize(32);
   }
 
+  @Test
+  void leaderThatResumesSnapshotInItsTermHidesNoLostDeletion() {
+    applyChangeWithDigest(lost, new AccessChange.DeleteUser("app"), FIRST_LEADERSHIP_ID);
+    Topology topology = lost.state.createTopology();
+
+    for (int index = 0; index < 16; index++) {
+      applyChangeWithDigest(
+          restored, new AccessChange.SetRole("app", Role.NONE), FIRST_LEADERSHIP_ID);
+
+      assertThat(isAhead(topology, restored.state)).isTrue();
+    }
+  }
+
+  /** Expected failure: the vector has evicted the digest of that version. */
+  @Test
+  void seventeenChangesInResumedSnapshotHideLostDeletion() {
+    applyChangeWithDigest(lost, new AccessChange.DeleteUser("app"), FIRST_LEADERSHIP_ID);
+    for (int index = 0; index < 17; index++) {
+      applyChangeWithDigest(
+          restored, new AccessChange.SetRole("app", Role.NONE), FIRST_LEADERSHIP_ID);
+    }
+
+    assertThat(isAhead(lost.state.createTopology(), restored.state)).isFalse();
+  }
+
+  /** A new leader can learn the format version late, and then proposes no digest. */
+  @Test
+  void ancestorIsNeverAheadWithOrWithoutDigests() {
+    var random = new Random(1);
+    List<Topology> ancestors = new ArrayList<>();
+    long leadershipId = FIRST_LEADERSHIP_ID;
+    for (int index = 0; index < 400; index++) {
+      ancestors.add(restored.state.createTopology());
+      leadershipId += random.nextInt(5) == 0 ? 1 : 0;
+      restored.apply(
+          new CatalogCommand.ChangeAccess(new AccessChange.SetRole("app", Role.NONE))
+              .withChangeId(leadershipId, /* withDigest= */ random.nextInt(4) > 0));
+
+      assertThat(ancestors).noneMatch(topology -> isAhead(topology, restored.state));
+    }
+    assertThat(restored.state.createTopology().versionVector()).hasSizeLessThanOrEqualTo(48);
+  }
+
+  private static void applyChangeWithDigest(
+      StateBuilder builder, AccessChange change, long leadershipId) {
+    builder.apply(
+        new CatalogCommand.ChangeAccess(change).withChangeId(leadershipId, /* withDigest= */ true));
+  }
+
   private static StateBuilder createBuilder() {
     var builder = new StateBuilder(StateBuilder.createNodes(3, 1, 1), 1);
     applyChange(
@@ -109,7 +160,8 @@ final class AccessMergeTest {
 
   private static void applyChange(StateBuilder builder, AccessChange change, long leadershipId) {
     builder.apply(
-        new CatalogCommand.ChangeAccess(change, /* raisesTopicsVersion= */ true, leadershipId, 0));
+        new CatalogCommand.ChangeAccess(
+            change, /* raisesTopicsVersion= */ true, leadershipId, 0, 0));
   }
 
   private Topology applyLostChange(AccessChange change) {

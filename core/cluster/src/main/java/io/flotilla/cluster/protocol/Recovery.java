@@ -210,14 +210,20 @@ public final class Recovery {
   /** The offsets of a partition during its ownership in {@code epoch}, or at the seal of that. */
   public record LogBounds(int partitionId, int epoch, boolean sealed, OffsetRange offsets) {}
 
-  /** An owned partition. {@code lostBelowOffset} is null unless it is read-only. */
+  /**
+   * An owned partition.
+   *
+   * @param lostBelowOffset null unless it is read-only
+   * @param lastSegment in a suspended group, the last one with committed records, without its index
+   */
   public record Ownership(
       int partitionId,
       int epoch,
       long endOffset,
       List<Copy> remoteHistory,
       @Nullable Long lostBelowOffset,
-      @Since(3) int leaderEpoch) {}
+      @Since(3) int leaderEpoch,
+      @Since(5) @Nullable SegmentInfo lastSegment) {}
 
   /** The segments that a group has sealed at the end of its ownership in {@code epoch}. */
   public record Copy(int partitionId, int holderGroupId, int epoch, List<SegmentInfo> segments) {}
@@ -239,10 +245,14 @@ public final class Recovery {
 
     /**
      * Turns outdated ownerships into held copies. The open segments of {@code continuedIds} are
-     * kept.
+     * kept. The segments of {@code unmatchedIds} are set aside instead of being deleted.
      */
     @Tag(0x06177f3c)
-    record Relinquish(List<Integer> partitionIds, List<Integer> continuedIds) implements Step {}
+    record Relinquish(
+        List<Integer> partitionIds,
+        List<Integer> continuedIds,
+        @Since(5) List<Integer> unmatchedIds)
+        implements Step {}
 
     /** Takes partitions that no group owns, each with its history. */
     @Tag(0xa4a36a6e)

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.Recovery;
+import io.flotilla.cluster.protocol.TermHistory;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.messaging.Endpoint;
@@ -17,7 +18,6 @@ import io.flotilla.node.context.DiskSpaceMonitor;
 import io.flotilla.node.context.NodeTuning;
 import io.flotilla.node.context.ProducerBudget;
 import io.flotilla.node.integrity.ReuseVerifier;
-import io.flotilla.node.persistence.TermHistory;
 import io.flotilla.node.replica.HostedGroup;
 import io.flotilla.node.replica.QuorumWaitMonitor;
 import io.flotilla.node.replica.Replica;

@@ -2,11 +2,11 @@ package io.flotilla.node.catchup;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.flotilla.cluster.protocol.TermHistory;
 import io.flotilla.node.checkpoint.Checkpointer;
 import io.flotilla.node.checkpoint.SegmentReferences;
 import io.flotilla.node.divergence.RemovalCheck;
 import io.flotilla.node.integrity.ReuseVerifier;
-import io.flotilla.node.persistence.TermHistory;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.node.replica.ReplicaTable;
 import io.flotilla.storage.segment.SegmentExtent;

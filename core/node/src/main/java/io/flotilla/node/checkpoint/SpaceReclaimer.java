@@ -4,13 +4,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.cluster.RouteTable;
 import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.cluster.protocol.TermHistory;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.context.DiskSpaceMonitor;
-import io.flotilla.node.persistence.TermHistory;
 import io.flotilla.node.replica.HostedGroup;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.node.replica.ReplicaTable;

@@ -5,12 +5,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.flotilla.cluster.RouteTable;
 import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.cluster.protocol.TermHistory;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.node.context.ClusterInfo;
-import io.flotilla.node.persistence.TermHistory;
+import io.flotilla.node.replica.RecoveredSuffix;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.raft.EntryId;
 import io.flotilla.storage.segment.SegmentStore;
@@ -129,7 +130,8 @@ public final class RemovalCheck {
             divergedReplicas.exportReplica(replica);
           } else if (histories.stream()
               .anyMatch(history -> history.lastEntry().compareTo(replica.findLastEntry()) > 0)) {
-            deleteUnlessFillingGap(replica, callback);
+            saveReplacedAppends(
+                replica, histories, () -> deleteUnlessFillingGap(replica, callback));
           }
         });
   }
@@ -208,8 +210,23 @@ public final class RemovalCheck {
         && histories.stream().anyMatch(history -> history.excludesEntry(committedEntry))) {
       divergedReplicas.exportReplica(replica);
     } else {
-      deletion.run();
+      saveReplacedAppends(replica, histories, deletion);
     }
+  }
+
+  private void saveReplacedAppends(
+      Replica replica, Collection<TermHistory> histories, Runnable callback) {
+    RecoveredSuffix suffix = replica.getRecoveredSuffix();
+    if (suffix.isSaving() || histories.stream().noneMatch(suffix::isExcludedBy)) {
+      callback.run();
+      return;
+    }
+    checkedReplicas.add(replica);
+    suffix.saveAppends(
+        () -> {
+          checkedReplicas.remove(replica);
+          callback.run();
+        });
   }
 
   private TermHistory getHistory(Query query) {

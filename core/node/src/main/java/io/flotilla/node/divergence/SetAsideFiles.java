@@ -4,6 +4,7 @@ import io.flotilla.common.codec.Codec;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Disk;
 import io.flotilla.node.persistence.ManifestFiles;
+import io.flotilla.node.persistence.OverwrittenAppends;
 import io.flotilla.storage.file.AtomicFile;
 import io.flotilla.storage.file.FileFormat;
 import io.flotilla.storage.file.GradualRemoval;
@@ -52,6 +53,7 @@ final class SetAsideFiles {
       LOGGER.debug("An operator is removing an export: path={}", e.getFile());
     }
     SurplusFiles.listFiles(disk).forEach((path, id) -> partitionIds.put(path, List.of(id)));
+    OverwrittenAppends.listFiles(disk).forEach((path, id) -> partitionIds.put(path, List.of(id)));
     return partitionIds.entrySet().stream()
         .flatMap(file -> file.getValue().stream().map(id -> new Content(file.getKey(), id)))
         .toList();

@@ -33,7 +33,8 @@ final class RecoveryTranslation {
           case Recovery.Step.RaiseLeaderEpochs raise ->
               new RecoveryStep.RaiseLeaderEpochs(raise.minLeaderEpochs());
           case Recovery.Step.Relinquish relinquish ->
-              new RecoveryStep.Relinquish(relinquish.partitionIds(), relinquish.continuedIds());
+              new RecoveryStep.Relinquish(
+                  relinquish.partitionIds(), relinquish.continuedIds(), relinquish.unmatchedIds());
           case Recovery.Step.Restore restore ->
               new RecoveryStep.Restore(
                   restore.histories().entrySet().stream()
@@ -94,7 +95,8 @@ final class RecoveryTranslation {
               recovery.findLostBelowOffset(partitionId),
               group.getFormatVersion() >= 3
                   ? partition.getLeaderEpoch(group.getReplica().getAppliedTerm())
-                  : 0));
+                  : 0,
+              group.getFormatVersion() >= 5 ? recovery.findLastCommittedSegment(partition) : null));
     }
     List<Recovery.Copy> copies = new ArrayList<>();
     state

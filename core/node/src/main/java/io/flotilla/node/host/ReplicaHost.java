@@ -23,6 +23,7 @@ import io.flotilla.node.integrity.CopyVerifier;
 import io.flotilla.node.integrity.ReuseVerifier;
 import io.flotilla.node.integrity.Scrubber;
 import io.flotilla.node.persistence.Manifest;
+import io.flotilla.node.persistence.OverwrittenAppends;
 import io.flotilla.node.persistence.RecoveredStorage;
 import io.flotilla.node.persistence.SharedLog;
 import io.flotilla.node.replica.HostedGroup;
@@ -72,6 +73,7 @@ public final class ReplicaHost implements ReplicaOwner, ReplicaRemover {
   private final ReuseVerifier verifier;
   private final CopyVerifier copyVerifier;
   private final DivergedReplicas divergedReplicas;
+  private final OverwrittenAppends overwrittenAppends;
   private final RemovalCheck removalCheck;
   private final DiskVerifier diskVerifier;
   private final LogTailBudget logTailBudget;
@@ -107,6 +109,7 @@ public final class ReplicaHost implements ReplicaOwner, ReplicaRemover {
             log,
             storage.getManifestFiles(),
             storage.getRegistry());
+    overwrittenAppends = new OverwrittenAppends(context.getRuntime());
     snapshotExecutor = context.getRuntime().createIoExecutor("snapshot");
     verifier =
         new ReuseVerifier(
@@ -465,7 +468,15 @@ public final class ReplicaHost implements ReplicaOwner, ReplicaRemover {
   public Replica createClosedReplica(Manifest manifest) {
     Replica replica =
         new Replica(
-            context, this, log, network, verifier, copyVerifier, manifest, DiskStatus.UNKNOWN_AGE);
+            context,
+            this,
+            log,
+            network,
+            verifier,
+            copyVerifier,
+            overwrittenAppends,
+            manifest,
+            DiskStatus.UNKNOWN_AGE);
     restoreGroup(replica, manifest);
     replica.close();
     return replica;
@@ -484,6 +495,7 @@ public final class ReplicaHost implements ReplicaOwner, ReplicaRemover {
             network,
             verifier,
             copyVerifier,
+            overwrittenAppends,
             manifest,
             diskVerifier.getStatus(manifest.groupId(), manifest.member()));
     replicas.put(manifest.groupId(), replica);
@@ -514,6 +526,11 @@ public final class ReplicaHost implements ReplicaOwner, ReplicaRemover {
         && refusesEntries(replica)
         && (isOverloaded(replica, request)
             || (context.getDiskMonitor().isReserveExhausted() && !replica.admitRequest(request)))) {
+      return;
+    }
+    if (envelope.message() instanceof RaftMessage.AppendRequest request
+        && replica.getRecoveredSuffix().isReplacedBy(request)) {
+      replica.getRecoveredSuffix().saveAppends(() -> deliverEnvelope(envelope));
       return;
     }
     replica.getRaft().handleMessage(envelope.sender(), envelope.message(), context.getNanoTime());

@@ -1,5 +1,6 @@
 package io.flotilla.node.persistence;
 
+import io.flotilla.cluster.protocol.TermHistory;
 import io.flotilla.node.context.DiskSpaceMonitor;
 import io.flotilla.raft.EntryId;
 import java.util.List;

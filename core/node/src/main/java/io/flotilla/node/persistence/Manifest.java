@@ -1,5 +1,6 @@
 package io.flotilla.node.persistence;
 
+import io.flotilla.cluster.protocol.TermHistory;
 import io.flotilla.raft.EntryId;
 import io.flotilla.raft.Member;
 import io.flotilla.raft.RaftState;

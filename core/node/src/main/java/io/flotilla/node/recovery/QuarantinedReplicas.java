@@ -1,6 +1,7 @@
 package io.flotilla.node.recovery;
 
 import io.flotilla.cluster.protocol.Recovery;
+import io.flotilla.cluster.protocol.TermHistory;
 import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.common.runtime.NodeRuntime;
 import io.flotilla.node.checkpoint.SegmentReferences;
@@ -11,7 +12,6 @@ import io.flotilla.node.persistence.Manifest;
 import io.flotilla.node.persistence.ManifestFiles;
 import io.flotilla.node.persistence.ManifestReplay;
 import io.flotilla.node.persistence.RecoveredStorage;
-import io.flotilla.node.persistence.TermHistory;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Entry;

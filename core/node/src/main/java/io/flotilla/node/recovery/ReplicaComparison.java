@@ -4,13 +4,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Recovery;
+import io.flotilla.cluster.protocol.TermHistory;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.node.context.ClusterInfo;
 import io.flotilla.node.host.ReplicaHost;
 import io.flotilla.node.persistence.Manifest;
-import io.flotilla.node.persistence.TermHistory;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.raft.EntryId;
 import java.util.ArrayList;

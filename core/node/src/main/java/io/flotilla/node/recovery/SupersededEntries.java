@@ -1,7 +1,7 @@
 package io.flotilla.node.recovery;
 
 import io.flotilla.cluster.protocol.Recovery;
-import io.flotilla.node.persistence.TermHistory;
+import io.flotilla.cluster.protocol.TermHistory;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.raft.Entry;
 import io.flotilla.raft.EntryId;
@@ -52,12 +52,7 @@ public final class SupersededEntries {
     return !committedEntries.isEmpty()
         && Recovery.getGeneration(committedEntries.getLast().index())
             == Recovery.getGeneration(localEntry.index())
-        && !createHistory(committedEntries).excludesEntry(localEntry);
-  }
-
-  private static TermHistory createHistory(List<EntryId> committedEntries) {
-    return new TermHistory(
-        committedEntries.subList(0, committedEntries.size() - 1), committedEntries.getLast());
+        && !TermHistory.createFromReport(committedEntries).excludesEntry(localEntry);
   }
 
   /** Returns the unapplied entries of {@code survivor} that precede the first superseded one. */
@@ -67,7 +62,7 @@ public final class SupersededEntries {
       return entries;
     }
     EntryId lastEntry = committedEntries.getLast();
-    TermHistory history = createHistory(committedEntries);
+    TermHistory history = TermHistory.createFromReport(committedEntries);
     return entries.stream()
         .takeWhile(
             entry ->

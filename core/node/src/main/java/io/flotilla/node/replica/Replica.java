@@ -5,14 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.ReplicatedLog;
+import io.flotilla.cluster.protocol.TermHistory;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.integrity.CopyVerifier;
 import io.flotilla.node.integrity.ReuseVerifier;
 import io.flotilla.node.persistence.CommitRecorder;
 import io.flotilla.node.persistence.Manifest;
+import io.flotilla.node.persistence.OverwrittenAppends;
 import io.flotilla.node.persistence.SharedLog;
-import io.flotilla.node.persistence.TermHistory;
 import io.flotilla.node.persistence.VolatileCommit;
 import io.flotilla.node.persistence.WalRecord;
 import io.flotilla.node.rollback.LocalReplica;
@@ -61,6 +62,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
   private final RaftReplica raft;
   private final CommitRecorder commits;
   private final VolatileCommit volatileCommit;
+  private final RecoveredSuffix recoveredSuffix;
   private final ReserveAdmission admission;
 
   /** A learner must verify the copies that are older than this sequence of the store. */
@@ -91,6 +93,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
       RaftNetwork network,
       ReuseVerifier reuseVerifier,
       CopyVerifier copyVerifier,
+      OverwrittenAppends overwrittenAppends,
       Manifest manifest,
       DiskStatus diskStatus) {
     this.context = context;
@@ -118,6 +121,11 @@ public final class Replica implements ReplicatedLog, LocalReplica {
     raft.restoreCommitIndex(manifest.commitIndex());
     volatileCommit = new VolatileCommit(context.getRuntime(), manifest);
     volatileCommit.restoreCommitIndex(raft);
+    boolean canHaveLostCommit =
+        diskStatus != DiskStatus.CURRENT && groupId != Topology.CATALOG_GROUP_ID;
+    recoveredSuffix =
+        new RecoveredSuffix(
+            overwrittenAppends, groupId, raft, canHaveLostCommit ? raft.getLastIndex() : 0);
     commits = new CommitRecorder(context.getDiskMonitor(), log, manifest);
     admission =
         new ReserveAdmission(
@@ -341,6 +349,10 @@ public final class Replica implements ReplicatedLog, LocalReplica {
     return commits;
   }
 
+  public RecoveredSuffix getRecoveredSuffix() {
+    return recoveredSuffix;
+  }
+
   public EntryId getAppliedEntry() {
     return appliedEntry;
   }
@@ -394,6 +406,8 @@ public final class Replica implements ReplicatedLog, LocalReplica {
     if (contradicted) {
       raft.handleDivergence();
       requestFlush();
+    } else if (recoveredSuffix.isExcludedBy(peer)) {
+      recoveredSuffix.saveAppends(() -> {});
     }
     return contradicted;
   }
@@ -401,7 +415,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
   /** Returns whether Raft accepted the snapshot, which then is the applied state. */
   public boolean installSnapshot(
       EntryId lastEntry, Configuration configuration, Runnable restoration) {
-    if (!raft.installSnapshot(lastEntry, configuration)) {
+    if (recoveredSuffix.isSaving() || !raft.installSnapshot(lastEntry, configuration)) {
       return false;
     }
     stopLeading();

@@ -68,6 +68,11 @@ public record SegmentInfo(
         : new BlockIndex(0, blocks.stream().mapToLong(Long::longValue).toArray());
   }
 
+  /** Returns whether {@code prefix} can be the start of this segment, or all of it. */
+  public boolean canContinue(SegmentInfo prefix) {
+    return id.equals(prefix.id) && endOffset >= prefix.endOffset;
+  }
+
   public long getFooterPosition() {
     return sizeBytes - footerBytes;
   }

@@ -312,6 +312,62 @@ final class AbsentReplicaScenarioTest extends RecoveredHistoryScenarioBase {
                     .anyMatch(path -> path.matches("diverged/.*-superseded/.*/0+[.]log")));
   }
 
+  /** The rollback loses {@code lostCount} batches before the seal, and 3 others follow it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 20})
+  void secondOwnerThatIsRecoveredBeforeItsClosureSetsAsideItsRecords(int lostCount) {
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    cluster.runFor(ofSeconds(3));
+    var snapshots = new MemorySnapshots(voters);
+    client.appendBatches(lostCount);
+    movePartition(DESTINATION);
+    snapshots.restoreNodes(cluster);
+    cluster.listNodes().stream()
+        .filter(node -> !voters.contains(node))
+        .forEach(cluster::isolateNode);
+    SimulatedNode survivor = cluster.waitForLeader(SOURCE);
+    for (int index = 0; index < 3; index++) {
+      var result = cluster.waitForResult(client.sendAppend(survivor, client.createFillerBatch()));
+      assertThat(result.error()).isEqualTo(LogError.NONE);
+    }
+    long baseOffset =
+        ScenarioCluster.findReplica(survivor, SOURCE).getGroup().listStoredSegments().stream()
+            .filter(segment -> segment.id().partitionId() == client.getPartitionId())
+            .mapToLong(segment -> segment.id().baseOffset())
+            .max()
+            .orElseThrow();
+    crashNodes(voters.stream().filter(voter -> !voter.equals(survivor)).toList());
+    cluster.runFor(ofSeconds(3));
+    cluster.getNetwork().heal();
+
+    recoverGroups(SOURCE);
+    cluster.runFor(CHECKPOINT_DURATION);
+
+    assertThat(cluster.getDisk(survivor.getNodeId()).listAllFiles())
+        .anyMatch(
+            path ->
+                path.startsWith(
+                    "diverged/set-aside/%d-%d-".formatted(client.getPartitionId(), baseOffset)));
+  }
+
+  @Test
+  void survivorThatHasMissedMoveSetsNothingAside() {
+    SimulatedNode survivor = cluster.listVoters(SOURCE).getFirst();
+    List<SimulatedNode> lostVoters = cluster.listVoters(SOURCE).subList(1, 3);
+    cluster.runFor(ofSeconds(3));
+    crashNodes(List.of(survivor));
+    client.appendBatches(3);
+    movePartition(DESTINATION);
+    crashNodes(lostVoters);
+    cluster.startNode(survivor);
+
+    recoverGroups(SOURCE);
+    cluster.runFor(CHECKPOINT_DURATION);
+
+    assertThat(cluster.getDisk(survivor.getNodeId()).listAllFiles())
+        .noneMatch(path -> path.startsWith("diverged/"));
+  }
+
   @Test
   void epochThatUndetectedRollbackHasReissuedLeavesOneOwner() {
     List<SimulatedNode> silentVoters = cluster.listVoters(DESTINATION);

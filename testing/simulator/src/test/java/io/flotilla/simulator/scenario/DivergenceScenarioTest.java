@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.simulated.SimulatedDisk;
@@ -229,6 +230,10 @@ class DivergenceScenarioTest {
 
   private void restoreMajority() {
     snapshots.restoreNodes(cluster);
+    // The catalog's leader knows of the lost commits, and would stop the group.
+    SimulatedNode catalogLeader = cluster.findLeader(Topology.CATALOG_GROUP_ID);
+    catalogLeader.getMachine().crashProcess();
+    cluster.startNode(catalogLeader);
     cluster.waitUntil(() -> findRestoredLeader() != null);
     assertThat(ScenarioCluster.findReplica(findRestoredLeader(), GROUP_ID).getTerm() == lostTerm)
         .as("term is reused")

@@ -1,6 +1,7 @@
 package io.flotilla.simulator.scenario;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -103,6 +104,21 @@ final class UnnoticedRollbackTest {
     expectLeaderWithoutAppends();
   }
 
+  @Test
+  void catalogStopsGroupThatLacksReportedCommit() {
+    createCluster(6);
+    List<SimulatedNode> voters = cluster.listVoters(groupId);
+    var snapshots = new MemorySnapshots(voters);
+    client.appendBatches(3);
+    cluster.runFor(ofSeconds(2));
+    snapshots.restoreNodes(cluster);
+    cluster.restartAfterPowerLoss(voters);
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(cluster.findLeader(groupId)).isNull();
+    assertThat(voters).allMatch(voter -> ScenarioCluster.findReplica(voter, groupId).isClosed());
+  }
+
   /** Expected failure: the follower was down when the setting was turned off. */
   @Test
   void snapshotWithRebootSettingVotesBesideVoterThatMissedItsEnd() {
@@ -126,16 +142,79 @@ final class UnnoticedRollbackTest {
     assertThat(hasExport(holder)).isTrue();
   }
 
-  /** Expected failure: the holder's disk equals one with an append that never committed. */
+  /** The holder's disk equals one with an append that never committed. */
   @Test
-  void leaderThatLosesPowerDirectlyAfterCommitIsOverwritten() {
+  void leaderThatLosesPowerDirectlyAfterCommitKeepsAppendThatGroupHasLost() {
     overwriteLastCommitOfHolder(SimulatedMachine::losePower);
 
-    ExpectedFailure.abortIfPromiseHeld(hasExport(holder));
+    assertThat(hasCopyOfLastBatch(holder)).isTrue();
+  }
+
+  @Test
+  void holderThatReturnsAfterItsReplacementKeepsAppendThatGroupHasLost() {
+    loseLastCommitOfHolder(SimulatedMachine::losePower);
+    cluster.setAdminNode(follower);
+    cluster.waitForSuccess(cluster.submitReplacement(holder, cluster.addNodes(1).getFirst()));
+    cluster.startNode(holder);
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(hasCopyOfLastBatch(holder)).isTrue();
+  }
+
+  @Test
+  void holderThatNeedsSnapshotKeepsAppendThatGroupHasLost() {
+    loseLastCommitOfHolder(SimulatedMachine::losePower);
+    // A restart drops the entries that a manifest includes.
+    cluster.runFor(ofNanos(2 * cluster.getTuning().checkpointIntervalNanos()));
+    List.of(restored, follower).forEach(node -> node.getMachine().crashProcess());
+    List.of(restored, follower).forEach(cluster::startNode);
+    cluster.waitForLeader(groupId);
+    long snapshotCount = cluster.getEventCount("Installed a snapshot");
+    cluster.startNode(holder);
+    cluster.waitForFullReplication();
+
+    assertThat(cluster.getEventCount("Installed a snapshot")).isGreaterThan(snapshotCount);
+    assertThat(hasCopyOfLastBatch(holder)).isTrue();
+  }
+
+  /** Expected failure: the follower's state equals one with an append that never committed. */
+  @Test
+  void followerThatHasNotHeardCommitIsOverwritten() {
+    createCluster(3);
+    cluster.transferLeadership(groupId, restored);
+    cluster.runFor(ofSeconds(1));
+    var snapshots = new MemorySnapshots(List.of(restored));
+    follower.getMachine().crashProcess();
+    client.appendBatches(1);
+    cluster.isolateNode(holder);
+    snapshots.restoreNodes(cluster);
+    cluster.startNode(follower);
+    cluster.runFor(ofSeconds(5));
+    cluster.getNetwork().heal();
+    cluster.runFor(ofSeconds(10));
+
+    ExpectedFailure.abortIfPromiseHeld(hasExport(holder) || hasCopyOfLastBatch(holder));
+  }
+
+  @Test
+  void leaderThatLosesPowerDirectlyAfterCommitSavesNothingThatGroupHasKept() {
+    createCluster(3);
+    SimulatedNode leader = cluster.findLeader(groupId);
+    client.appendBatches(1);
+    cluster.restartAfterPowerLoss(List.of(leader));
+    cluster.waitForFullReplication();
+
+    assertThat(listCopies(leader)).isEmpty();
+  }
+
+  private void overwriteLastCommitOfHolder(Consumer<SimulatedMachine> fault) {
+    loseLastCommitOfHolder(fault);
+    cluster.startNode(holder);
+    cluster.runFor(ofSeconds(10));
   }
 
   /** The operator confirms a snapshot, so that the group continues without the holder's append. */
-  private void overwriteLastCommitOfHolder(Consumer<SimulatedMachine> fault) {
+  private void loseLastCommitOfHolder(Consumer<SimulatedMachine> fault) {
     createCluster(3);
     var snapshots = new MemorySnapshots(List.of(restored));
     follower.getMachine().crashProcess();
@@ -146,8 +225,17 @@ final class UnnoticedRollbackTest {
     cluster.startNode(follower);
     cluster.confirmDisks(List.of(restored));
     cluster.waitForLeader(groupId);
-    cluster.startNode(holder);
-    cluster.runFor(ofSeconds(10));
+  }
+
+  private boolean hasCopyOfLastBatch(SimulatedNode node) {
+    return listCopies(node).stream()
+        .anyMatch(path -> path.startsWith("overwritten/" + client.getPartitionId() + "-"));
+  }
+
+  private static List<String> listCopies(SimulatedNode node) {
+    return node.getMachine().getDataDisk().listAllFiles().stream()
+        .filter(path -> path.startsWith("overwritten/"))
+        .toList();
   }
 
   private static boolean hasExport(SimulatedNode node) {

@@ -1,6 +1,5 @@
-package io.flotilla.node.persistence;
+package io.flotilla.cluster.protocol;
 
-import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.raft.EntryId;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +12,12 @@ import java.util.List;
  */
 public record TermHistory(List<EntryId> termEnds, EntryId lastEntry) {
   private static final int MAX_TERM_COUNT = 1024;
+
+  /** {@code committedEntries} are those of {@link NodeReport.Leadership}, and not empty. */
+  public static TermHistory createFromReport(List<EntryId> committedEntries) {
+    return new TermHistory(
+        committedEntries.subList(0, committedEntries.size() - 1), committedEntries.getLast());
+  }
 
   /** Returns the latest of {@code termEnds}, followed by {@code termEnd}. */
   public static List<EntryId> appendTermEnd(List<EntryId> termEnds, EntryId termEnd) {
