@@ -26,17 +26,25 @@ The replay cannot show how the successor would have done.
 | **25%** | **50 ms** | **3 s** | 23 | 3 | 493 |
 | 35% | 50 ms | 3 s | 18 | 2 | 399 |
 | 25% | 50 ms | 5 s | 18 | 6 | 416 |
+| 35% | 20 ms | 3 s | 27 | 13 | 420 |
+| **35%** | **20 ms** | **5 s** | 21 | 5 | 381 |
 | 25% | 100 ms | 3 s | 15 | 1 | 424 |
 
 Latency alone was rejected: the leader of the busiest partition had 37 to 111 ms at a steal of 7 to 22%, and its load would follow the leadership.
 
 ## Decision
 
-- A node reports its mean steal over six half seconds, and whether five of them had a mean append latency of 50 ms. So a new catalog leader needs no time to observe it.
+- A node reports its mean steal over six half seconds, and the mean append latency that five of them have reached. Either trigger in bold moves a leadership.
 - The successor is the follower with the least steal, if that is at most half of the leader's. Nodes that share a machine report equal figures, so nothing moves there.
 - A node hands over one group per 3 s, and gets no leadership for 2 minutes. A group moves again after 30 s at the earliest, when its clients have migrated. A new catalog leader forgets these delays.
 - A follower with a steal of 25% and twice that of the other one campaigns last in an election, and the balancer gives it no leadership.
 - The node is not `degraded`. That state names a disk, and raises an alert that asks for a repair.
+
+**The first version on real machines** had only the first trigger, and asked for three transfers in a season on a part of the fleet. It had two faults.
+
+- A leader with a steal of 30 to 50% and appends of 20 to 70 ms stayed, although its clients had a p99 of 200 ms: that latency omits the wait in the sockets. Hence the second trigger.
+- One transfer, from the saturated leader of a new group, did not take place. A failed attempt is not logged; probably the leader missed its timeout of about 150 ms. When the next request was due after 3 s,
+  the followers' steal had risen with their copies, so none was made until the node became `degraded` 6.5 s later. A request is now repeated in every pass for 1.5 s.
 
 **Not built.** The first leader of a new group is not chosen by steal: the starved leaders had 2 to 203 ms per second while idle, and some of the fastest over 800. A quota of a control group is no steal, and is not detected.
 

@@ -1,10 +1,9 @@
 package io.flotilla.node;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.flotilla.cluster.protocol.CpuSteal;
 import io.flotilla.common.runtime.NodeRuntime.CpuTimes;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /** Summarizes the latest report intervals. See journal/decisions/starved-leaders.md. */
@@ -14,9 +13,7 @@ final class CpuStealMonitor {
   /** A burst of steal that lasts a second, and the backlog behind it, span fewer intervals. */
   private static final int MIN_SLOW_INTERVAL_COUNT = 5;
 
-  private static final long SLOW_APPEND_NANOS = MILLISECONDS.toNanos(50);
-
-  private record Interval(CpuTimes startTimes, boolean appendsSlow) {}
+  private record Interval(CpuTimes startTimes, long appendLatencyNanos) {}
 
   private final ArrayDeque<Interval> intervals = new ArrayDeque<>();
   private CpuTimes times;
@@ -30,7 +27,7 @@ final class CpuStealMonitor {
     if (intervals.size() == INTERVAL_COUNT) {
       intervals.removeFirst();
     }
-    intervals.add(new Interval(times, appendLatencyNanos >= SLOW_APPEND_NANOS));
+    intervals.add(new Interval(times, appendLatencyNanos));
     times = endTimes;
   }
 
@@ -43,6 +40,11 @@ final class CpuStealMonitor {
     }
     return new CpuSteal(
         Math.clamp(100 * (times.stolenTicks() - startTimes.stolenTicks()) / totalTicks, 0, 100),
-        intervals.stream().filter(Interval::appendsSlow).count() >= MIN_SLOW_INTERVAL_COUNT);
+        intervals.stream()
+            .map(Interval::appendLatencyNanos)
+            .sorted(Comparator.reverseOrder())
+            .skip(MIN_SLOW_INTERVAL_COUNT - 1)
+            .findFirst()
+            .orElse(0L));
   }
 }

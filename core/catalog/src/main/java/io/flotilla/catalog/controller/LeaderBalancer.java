@@ -63,14 +63,19 @@ final class LeaderBalancer {
 
   private void relieveStarvedLeader(CatalogGroup group) {
     NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
-    if (leader != null && starvedLeaders.isTransferDue(group, leader.nodeId())) {
+    if (leader == null) {
+      return;
+    }
+    if (starvedLeaders.isTransferDue(group, leader.nodeId())) {
       starvedLeaders
           .selectSuccessor(leader.nodeId(), streamSuccessors(group, leader))
-          .ifPresent(
-              voter -> {
-                starvedLeaders.recordTransfer(group, leader.nodeId(), voter);
-                transferLeadership(group, voter);
-              });
+          .ifPresent(voter -> starvedLeaders.recordTransfer(group, leader.nodeId(), voter));
+    }
+    for (Member voter : group.configuration().voters()) {
+      if (starvedLeaders.isTransferPending(group, leader.nodeId(), voter)
+          && streamSuccessors(group, leader).anyMatch(voter::equals)) {
+        transferLeadership(group, voter);
+      }
     }
   }
 

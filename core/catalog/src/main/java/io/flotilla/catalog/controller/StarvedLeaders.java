@@ -1,5 +1,6 @@
 package io.flotilla.catalog.controller;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -27,6 +28,13 @@ final class StarvedLeaders {
   private static final Logger LOGGER = LoggerFactory.getLogger(StarvedLeaders.class);
 
   private static final int MIN_STEAL_PERCENT = 25;
+  private static final long MIN_LATENCY_NANOS = MILLISECONDS.toNanos(50);
+
+  /** With this steal, appends also wait in the sockets, which their latency omits. */
+  private static final int HIGH_STEAL_PERCENT = 35;
+
+  private static final long HIGH_STEAL_LATENCY_NANOS = MILLISECONDS.toNanos(20);
+  private static final long HIGH_STEAL_DELAY_NANOS = SECONDS.toNanos(2);
 
   /** Steal rises with the demand, so a follower must have much less than its leader. */
   private static final int MIN_STEAL_RATIO = 2;
@@ -34,16 +42,20 @@ final class StarvedLeaders {
   /** The period of a {@link CpuSteal}, after which it shows the effect of a transfer. */
   private static final long NODE_INTERVAL_NANOS = SECONDS.toNanos(3);
 
+  /** Each attempt can block appends, so a transfer that keeps failing gets half of the time. */
+  private static final long RETRY_NANOS = NODE_INTERVAL_NANOS / 2;
+
   /** Longer than the migration of the clients, which slows the successor. */
   private static final long GROUP_INTERVAL_NANOS = SECONDS.toNanos(30);
 
   /** A node's steal falls when it stops leading, and then says little about its next leadership. */
   private static final long EXCLUSION_NANOS = MINUTES.toNanos(2);
 
-  private record Transfer(int sourceNodeId, long requestNanos) {}
+  private record Transfer(int sourceNodeId, Member successor, long requestNanos) {}
 
   private final ControllerContext context;
   private final Map<Integer, CpuSteal> stealsByNode = new HashMap<>();
+  private final Map<Integer, Long> highStealSinceNanos = new HashMap<>();
   private final Map<Integer, Long> transferNanosByNode = new HashMap<>();
   private final Map<Integer, Transfer> transfersByGroup = new HashMap<>();
   private final Set<Integer> deferringNodeIds = new HashSet<>();
@@ -53,7 +65,13 @@ final class StarvedLeaders {
   }
 
   void recordReport(NodeReport report) {
-    stealsByNode.compute(report.node().nodeId(), (_, _) -> report.cpuSteal());
+    int nodeId = report.node().nodeId();
+    stealsByNode.compute(nodeId, (_, _) -> report.cpuSteal());
+    if (hasReached(nodeId, HIGH_STEAL_PERCENT, HIGH_STEAL_LATENCY_NANOS)) {
+      highStealSinceNanos.putIfAbsent(nodeId, getNanoTime());
+    } else {
+      highStealSinceNanos.remove(nodeId);
+    }
   }
 
   /** Returns whether the node has recently been asked to hand over a leadership. */
@@ -94,8 +112,7 @@ final class StarvedLeaders {
 
   /** Returns whether the leader is starved, and may hand over {@code group} now. */
   boolean isTransferDue(CatalogGroup group, int leaderNodeId) {
-    CpuSteal steal = stealsByNode.get(leaderNodeId);
-    if (steal == null || steal.percent() < MIN_STEAL_PERCENT || !steal.appendsSlow()) {
+    if (!isStarved(leaderNodeId)) {
       return false;
     }
     Transfer last = transfersByGroup.get(group.groupId());
@@ -103,6 +120,18 @@ final class StarvedLeaders {
         && (last == null
             || last.sourceNodeId() == leaderNodeId
             || getNanoTime() - last.requestNanos() >= GROUP_INTERVAL_NANOS);
+  }
+
+  /**
+   * Returns whether a recent transfer to {@code voter} has not taken place yet. One attempt has a
+   * timeout that a starved leader can miss.
+   */
+  boolean isTransferPending(CatalogGroup group, int leaderNodeId, Member voter) {
+    Transfer last = transfersByGroup.get(group.groupId());
+    return last != null
+        && last.sourceNodeId() == leaderNodeId
+        && last.successor().equals(voter)
+        && getNanoTime() - last.requestNanos() < RETRY_NANOS;
   }
 
   Optional<Member> selectSuccessor(int leaderNodeId, Stream<Member> candidates) {
@@ -117,7 +146,7 @@ final class StarvedLeaders {
   void recordTransfer(CatalogGroup group, int leaderNodeId, Member successor) {
     long nowNanos = getNanoTime();
     transferNanosByNode.put(leaderNodeId, nowNanos);
-    transfersByGroup.put(group.groupId(), new Transfer(leaderNodeId, nowNanos));
+    transfersByGroup.put(group.groupId(), new Transfer(leaderNodeId, successor, nowNanos));
     LOGGER.warn(
         "Moving a leadership whose host withholds CPU time: groupId={} nodeId={} stealPercent={} successorNodeId={} successorStealPercent={}",
         group.groupId(),
@@ -125,6 +154,19 @@ final class StarvedLeaders {
         getStealPercent(leaderNodeId),
         successor.nodeId(),
         getStealPercent(successor.nodeId()));
+  }
+
+  private boolean isStarved(int nodeId) {
+    Long sinceNanos = highStealSinceNanos.get(nodeId);
+    return hasReached(nodeId, MIN_STEAL_PERCENT, MIN_LATENCY_NANOS)
+        || (sinceNanos != null && getNanoTime() - sinceNanos >= HIGH_STEAL_DELAY_NANOS);
+  }
+
+  private boolean hasReached(int nodeId, int stealPercent, long latencyNanos) {
+    CpuSteal steal = stealsByNode.get(nodeId);
+    return steal != null
+        && steal.percent() >= stealPercent
+        && steal.appendLatencyNanos() >= latencyNanos;
   }
 
   /** A node that reports no figure is no successor. */

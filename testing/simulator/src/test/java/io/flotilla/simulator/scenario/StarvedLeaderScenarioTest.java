@@ -15,6 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader whose host withholds CPU time hands over, but only if that helps. */
 class StarvedLeaderScenarioTest extends ScenarioBase {
+  private static final String TRANSFER_EVENT = "Moving a leadership whose host withholds CPU time";
+
   private SimulatedNode leader;
   private List<SimulatedNode> followers;
 
@@ -35,6 +37,36 @@ class StarvedLeaderScenarioTest extends ScenarioBase {
     delayAppends(ofSeconds(4));
 
     assertThat(cluster.waitForLeader(SOURCE)).isEqualTo(followers.get(successorIndex));
+  }
+
+  @ParameterizedTest(name = "stealPercent={0}")
+  @ValueSource(ints = {30, 40})
+  void slightlySlowAppendsMoveLeadershipOnlyAtHighSteal(int stealPercent) {
+    getProcess(leader).setStealPercent(stealPercent);
+
+    assertNoElection(() -> delayAppends(ofSeconds(4), ofMillis(40)));
+    delayAppends(ofSeconds(3), ofMillis(40));
+
+    assertThat(cluster.waitForLeader(SOURCE).equals(leader)).isEqualTo(stealPercent == 30);
+  }
+
+  @Test
+  void failedTransferIsRepeatedAtOnce() {
+    getProcess(leader).setStealPercent(50);
+    getProcess(followers.getLast()).setStealPercent(15);
+    frames.dropFrames(
+        frame ->
+            frame.isAddressedTo(followers.getFirst()) && cluster.getEventCount(TRANSFER_EVENT) > 0);
+    for (int round = 0; round < 50 && cluster.getEventCount(TRANSFER_EVENT) == 0; round++) {
+      delayAppends(ofMillis(100));
+    }
+    assertThat(cluster.getEventCount(TRANSFER_EVENT)).isOne();
+    cluster.runFor(ofMillis(400));
+    frames.stopDropping();
+
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(cluster.waitForLeader(SOURCE)).isNotEqualTo(leader);
   }
 
   @Test
@@ -95,9 +127,12 @@ class StarvedLeaderScenarioTest extends ScenarioBase {
     assertThat(cluster.waitForLeader(SOURCE)).isEqualTo(followers.get(1 - starvedIndex));
   }
 
-  /** Pauses the followers, so that no WAL write of the leader is slow. */
   private void delayAppends(Duration duration) {
-    Duration pause = ofMillis(100);
+    delayAppends(duration, ofMillis(100));
+  }
+
+  /** Pauses the followers, so that no WAL write of the leader is slow. */
+  private void delayAppends(Duration duration, Duration pause) {
     for (long index = 0; index < duration.dividedBy(pause); index++) {
       SimulatedNode current = cluster.waitForLeader(SOURCE);
       List<SimulatedProcess> processes =
