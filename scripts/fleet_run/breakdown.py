@@ -17,7 +17,8 @@ Samples = dict[str, list[tuple[float, Record]]]
 Interval = tuple[float, float]
 
 STALL_MICROS = 500_000
-MIN_ACCEPTED_CONNECTIONS = 1000
+# Above the connections that a restarted node accepts from its peers.
+MIN_ACCEPTED_CONNECTIONS = 2500
 MIN_COPIED_BYTES = 10**7
 MIN_LEADER_RATE = 100
 HIGH_STEAL_CORES = 0.25
@@ -42,13 +43,13 @@ def compute_mean(samples: Samples, hosts: list[str], name: str) -> float:
 
 
 def find_intervals(samples: Samples, name: str, min_total: float) -> dict[str, Interval]:
-    """Returns when the counter went from 1% to 99% of its growth, for each machine on which that is min_total or more."""
+    """Returns when the counter went from 1% to 97% of its growth, for each machine on which that is min_total or more."""
     intervals = {}
     for host, entries in samples.items():
         times = [sample_time for sample_time, sample in entries if name in sample]
         totals = list(itertools.accumulate(sample[name] for _, sample in entries if name in sample))
         if totals and totals[-1] >= min_total:
-            first, last = (next(t for t, total in zip(times, totals) if total >= share * totals[-1]) for share in (0.01, 0.99))
+            first, last = (next(t for t, total in zip(times, totals) if total >= share * totals[-1]) for share in (0.01, 0.97))
             intervals[host] = (first - 1, last)
     return intervals
 
