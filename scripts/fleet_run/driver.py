@@ -113,6 +113,16 @@ class Driver:
         """The failure is the operator's, because it depends on the machines."""
         return self.wait_for_event("failure", f"a node is down; {request}", lambda: self.list_nodes("down"))
 
+    def wait_for_lost_leader(self, status, excluded_node_ids=()):
+        """Returns the lost node, whose group has no voter of the catalog."""
+        leader_id = next(
+            group["leader"]
+            for group in status["groups"][::-1]
+            if {*status["catalog"]["voters"], *excluded_node_ids}.isdisjoint(group["voters"])
+        )
+        host = next(node["host"] for node in status["nodes"] if node["id"] == leader_id)
+        return self.wait_for_failure(f"switch off {host}")[0]
+
     def wait_for_event(self, phase_name, description, get_result):
         """Begins a phase that lasts for --phase-seconds after the operator has caused an event."""
         self.begin_phase(phase_name)
@@ -123,6 +133,11 @@ class Driver:
 
 def run_steady(driver):
     driver.begin_phase("baseline")
+
+
+def run_failover(driver):
+    driver.begin_phase("baseline")
+    driver.wait_for_lost_leader(driver.get_status())
 
 
 def run_growth(driver):
@@ -137,13 +152,7 @@ def run_season(driver):
     """Needs two spare nodes beyond those of the added groups."""
     added_node_ids = run_growth(driver)
     status = driver.get_status()
-    leader_id = next(
-        group["leader"]
-        for group in status["groups"][::-1]
-        if {*status["catalog"]["voters"], *added_node_ids}.isdisjoint(group["voters"])
-    )
-    host = next(node["host"] for node in status["nodes"] if node["id"] == leader_id)
-    lost_node = driver.wait_for_failure(f"switch off {host}")[0]
+    lost_node = driver.wait_for_lost_leader(status, added_node_ids)
     driver.begin_phase("replace")
     # The catalog's additional voters take the empty nodes.
     data_node_ids = {node_id for group in status["groups"] for node_id in group["voters"]}
@@ -200,6 +209,7 @@ def run_mass_failure(driver):
 
 SCENARIOS = {
     "steady": run_steady,
+    "failover": run_failover,
     "growth": run_growth,
     "season": run_season,
     "season-with-outages": run_season_with_outages,
