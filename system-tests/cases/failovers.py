@@ -2,6 +2,7 @@
 
 import contextlib
 import resource
+import time
 
 from harness import wire
 from harness.bench import NO_READERS, Bench
@@ -87,6 +88,8 @@ def check_java_producers(cluster, finish_failover):
 def check_librdkafka_producer(cluster, finish_failover):
     with create_busy_cluster(cluster) as partition:
         producer = RecordingProducer(cluster, "auth", PARTITIONS).start_load(400)
+        # librdkafka sends Metadata on the connections that it has used in the last second.
+        time.sleep(3)
         kill_leader(cluster, partition)
         finish_failover(cluster, partition)
     check_equal(producer.stop_load().find_violations(), [])

@@ -140,6 +140,14 @@ class ProxyMetadataTest {
     assertThat(cluster.redirectPolicies).hasSize(1);
   }
 
+  @Test
+  void clientLibraryGetsHintsInAcknowledgmentsAndErrors() throws IOException {
+    sendBatch(servers.connectClient(), TestBatches.createIdempotentBatch(7, 0));
+
+    assertThat(cluster.migratingClients.getFirst().followsHints()).isTrue();
+    assertThat(cluster.migratingClients.getFirst().refreshesOnlyWithoutHint()).isFalse();
+  }
+
   private RawClient connectClient(String softwareName) throws IOException {
     RawClient client = servers.connectClient();
     client.call(

@@ -31,6 +31,9 @@ final class MigratingAppender {
    */
   private static final long MIN_FORWARDING_NANOS = SECONDS.toNanos(1);
 
+  /** After a failover, a client that follows hints has this time to connect before its redirect. */
+  private static final long FAILOVER_HINT_NANOS = SECONDS.toNanos(3);
+
   private final MigrationContext migration;
   private final ForwardingContext context;
   private final MigratingClient client;
@@ -148,14 +151,18 @@ final class MigratingAppender {
       return idempotent ? migration.failovers().findFailover(partitionId) : null;
     }
 
+    private boolean isForwardingForFailover() {
+      return isAwaitingFailoverTurn(client.followsHints() ? FAILOVER_HINT_NANOS : 0);
+    }
+
     /** A node that is about to be switched off takes no further clients. */
-    private boolean isAwaitingFailoverTurn() {
+    private boolean isAwaitingFailoverTurn(long delayNanos) {
       Failover failover = findFailover();
       return failover != null
           && !migration.drain().isLeaving()
           && !getSchedule().hasEndedForwarding(failover.timeNanos())
           && !failover.isDue(
-              producerId, client.connectionCount().getAsInt(), context.getNanoTime());
+              producerId, client.connectionCount().getAsInt(), context.getNanoTime() - delayNanos);
     }
 
     private void addRefusedAppend(LocalAppend append) {
@@ -215,13 +222,13 @@ final class MigratingAppender {
 
     private boolean isDue() {
       Handover handover = migration.handovers().findHandover(partitionId);
-      return !isAwaitingFailoverTurn() && (handover == null || getSchedule().isDue(handover));
+      return !isAwaitingFailoverTurn(0) && (handover == null || getSchedule().isDue(handover));
     }
 
     @Override
     public boolean shouldRedirect(int partitionId) {
       Handover handover = migration.handovers().findHandover(partitionId);
-      return !isAwaitingFailoverTurn()
+      return !isForwardingForFailover()
           && (handover == null || getSchedule().shouldRedirect(handover));
     }
 
@@ -232,7 +239,7 @@ final class MigratingAppender {
 
     @Override
     public AppendAttempt.Purpose getPurpose() {
-      if (isAwaitingFailoverTurn()) {
+      if (isForwardingForFailover()) {
         return AppendAttempt.Purpose.FAILOVER;
       }
       Handover handover = migration.handovers().findHandover(partitionId);
@@ -316,7 +323,7 @@ final class MigratingAppender {
         }
         // A hint cancels the refresh that librdkafka starts at an error. Each of its other
         // partitions would then need an error too, or stay at a node that is switched off.
-        if (error == LogError.NOT_LEADER && idempotent && client.followsHints()) {
+        if (error == LogError.NOT_LEADER && idempotent && client.refreshesOnlyWithoutHint()) {
           reportedRoute = null;
         }
         callback.completeAppend(error, baseOffset, startOffset, reportedRoute);

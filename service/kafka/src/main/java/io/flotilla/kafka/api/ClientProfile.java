@@ -126,9 +126,16 @@ public final class ClientProfile {
 
   /**
    * librdkafka waits for its retry backoff after every error, but also takes the leader hint of an
-   * acknowledgment. The Java client ignores such a hint, and has no backoff after a redirect.
+   * acknowledgment. The Java client ignores such a hint, and has no backoff after a redirect. Our
+   * own client, which sends no ApiVersions, connects in the background at such a hint.
    */
   boolean followsHintsOfAcknowledgments(Request request) {
+    return (software == Software.LIBRDKAFKA || software == Software.POSSIBLY_KAFKAJS)
+        && request.version() >= FIRST_PRODUCE_VERSION_WITH_HINT;
+  }
+
+  /** The hint of an error cancels the refresh that librdkafka starts at that error. */
+  boolean refreshesOnlyWithoutHint(Request request) {
     return software == Software.LIBRDKAFKA && request.version() >= FIRST_PRODUCE_VERSION_WITH_HINT;
   }
 

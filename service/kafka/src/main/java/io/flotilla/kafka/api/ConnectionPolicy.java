@@ -65,6 +65,9 @@ public final class ConnectionPolicy implements RedirectPolicy {
   /** See {@link ClientProfile#followsHintsOfAcknowledgments}. Set before the first append. */
   private boolean followsHints;
 
+  /** See {@link ClientProfile#refreshesOnlyWithoutHint}. Set before the first append. */
+  private boolean refreshesOnlyWithoutHint;
+
   /** Confined to the node thread. Set once per request, so that all its partitions agree. */
   private boolean redirecting;
 
@@ -171,6 +174,7 @@ public final class ConnectionPolicy implements RedirectPolicy {
       return Mode.REDIRECT;
     }
     followsHints = profile.followsHintsOfAcknowledgments(request);
+    refreshesOnlyWithoutHint = profile.refreshesOnlyWithoutHint(request);
     if (batch.length >= RecordBatches.HEADER_BYTES) {
       producerId = RecordBatches.getProducerId(batch, 0);
     }
@@ -227,6 +231,7 @@ public final class ConnectionPolicy implements RedirectPolicy {
                     new MigratingClient(
                         clientKey,
                         followsHints,
+                        refreshesOnlyWithoutHint,
                         backend.forwardingStatus()::getConnectionCount,
                         () -> redirectNanos = System.nanoTime()));
       }

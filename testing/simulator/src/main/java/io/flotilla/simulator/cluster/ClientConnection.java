@@ -64,6 +64,7 @@ public final class ClientConnection {
                   new MigratingClient(
                       clientKey,
                       /* followsHints= */ clientKey % 2 == 0,
+                      /* refreshesOnlyWithoutHint= */ clientKey % 4 == 0,
                       () -> CONNECTION_COUNT,
                       () -> {}));
     }

@@ -149,6 +149,23 @@ final class FailoverScenarioTest extends ScenarioBase {
   }
 
   @Test
+  void producerThatFollowsHintsHasTimeToConnect() {
+    SimulatedNode successor = replaceLeader(oldLeader);
+    PartitionService service = connect(proxy, /* followsHints= */ true);
+    List<AppendResult> results = new ArrayList<>();
+
+    while (results.isEmpty() || results.getLast().error() == LogError.NONE) {
+      results.add(cluster.waitForResult(send(proxy, service, other.createBatch())));
+      cluster.runFor(ofMillis(100));
+    }
+
+    assertThat(results.getFirst().route()).isNull();
+    assertThat(results.stream().filter(result -> result.route() != null))
+        .hasSizeBetween(20, 32)
+        .allMatch(result -> result.route().leaderNodeId() == successor.getNodeId());
+  }
+
+  @Test
   void stoppingNodeIsNoProxy() {
     SimulatedNode successor = replaceLeader(oldLeader);
     proxy.findNode().shutDown(() -> {});
@@ -195,9 +212,18 @@ final class FailoverScenarioTest extends ScenarioBase {
   }
 
   private static PartitionService connect(SimulatedNode node) {
+    return connect(node, /* followsHints= */ false);
+  }
+
+  private static PartitionService connect(SimulatedNode node, boolean followsHints) {
     return node.findNode()
         .getLogService()
         .createMigratingService(
-            new MigratingClient(7, /* followsHints= */ false, () -> CONNECTION_COUNT, () -> {}));
+            new MigratingClient(
+                7,
+                followsHints,
+                /* refreshesOnlyWithoutHint= */ false,
+                () -> CONNECTION_COUNT,
+                () -> {}));
   }
 }

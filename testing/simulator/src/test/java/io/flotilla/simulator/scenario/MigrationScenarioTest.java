@@ -419,6 +419,12 @@ final class MigrationScenarioTest extends ScenarioBase {
   private static PartitionService connect(SimulatedNode node, long key, boolean followsHints) {
     return node.findNode()
         .getLogService()
-        .createMigratingService(new MigratingClient(key, followsHints, () -> 1, () -> {}));
+        .createMigratingService(
+            new MigratingClient(
+                key,
+                followsHints,
+                /* refreshesOnlyWithoutHint= */ followsHints,
+                () -> 1,
+                () -> {}));
   }
 }
