@@ -23,7 +23,7 @@ final class Broker {
   private volatile long suspectedUntilNanos = System.nanoTime();
   private long reconnectNanos = System.nanoTime();
   private volatile long responseNanos = System.nanoTime() - SUSPICION_NANOS;
-  private volatile long replacementNanos = responseNanos;
+  private volatile boolean leading;
   private volatile boolean refusedConnection;
   private volatile @Nullable String zone;
 
@@ -96,13 +96,18 @@ final class Broker {
     return System.nanoTime() - responseNanos;
   }
 
-  void recordReplacement() {
-    replacementNanos = System.nanoTime();
+  /** Returns whether the node led one of the client's partitions after the latest refresh. */
+  boolean isLeading() {
+    return leading;
   }
 
-  /** Returns whether the node has lost a partition to another leader since its latest response. */
-  boolean isReplaced() {
-    return replacementNanos - responseNanos > 0;
+  void setLeading(boolean leading) {
+    this.leading = leading;
+  }
+
+  /** Returns whether the node has sent no response since its latest failure. */
+  boolean isUnresponsive() {
+    return suspectedUntilNanos - SUSPICION_NANOS - responseNanos > 0;
   }
 
   void recordFailure() {

@@ -42,7 +42,7 @@ final class Connection extends ByteToMessageDecoder {
   /** Longer than a server usually holds a request for a partition that moves. */
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-  /** Longer than a proxy waits for the successor of a failed leader. */
+  /** Longer than a node waits for the leader to which it forwards. */
   private static final long PROXY_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
 
   private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -80,6 +80,10 @@ final class Connection extends ByteToMessageDecoder {
   private int timeoutFactor = 1;
 
   private long readyNanos;
+
+  /** The time of the latest redirect, after which the node forwards for no earlier move. */
+  private @Nullable Long redirectNanos;
+
   private int nextCorrelationId;
   private int expectedCorrelationId;
   private long lastProgressNanos;
@@ -151,6 +155,14 @@ final class Connection extends ByteToMessageDecoder {
 
   boolean isClosed() {
     return closed;
+  }
+
+  void recordRedirect() {
+    redirectNanos = System.nanoTime();
+  }
+
+  boolean hasRedirectedSince(long nanos) {
+    return redirectNanos != null && redirectNanos - nanos >= 0;
   }
 
   boolean isEstablished() {
@@ -328,8 +340,9 @@ final class Connection extends ByteToMessageDecoder {
 
   /**
    * Lets a stalled request leave a silent node as soon as another leader has been elected. A node
-   * that answers on other connections is forwarding the request. New connections, with their
-   * handshakes, would only delay it further. A connection that is not established forwards nothing.
+   * that answers on other connections, or still leads other partitions, is forwarding the request.
+   * New connections, with their handshakes, would only delay it further. A connection that is not
+   * established forwards nothing.
    */
   private boolean checkLeaderReplaced(Request request) {
     Partition partition = request.getRoutingPartition();
@@ -343,9 +356,8 @@ final class Connection extends ByteToMessageDecoder {
     }
     broker.recordFailure();
     metadata.requestRefresh();
-    return request.isProxied()
-        ? broker.isReplaced() || silenceNanos >= PROXY_STALL_NANOS
-        : !route.leader().equals(broker);
+    return !route.leader().equals(broker)
+        && (!isEstablished() || !broker.isLeading() || silenceNanos >= PROXY_STALL_NANOS);
   }
 
   @Override

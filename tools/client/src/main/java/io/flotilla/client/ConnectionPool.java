@@ -41,10 +41,9 @@ final class ConnectionPool {
     return connection;
   }
 
-  /** Includes a connection that is not established yet. */
-  boolean hasConnection(Broker broker) {
+  @Nullable Connection findEstablishedConnection(Broker broker) {
     Connection connection = connections.get(broker);
-    return connection != null && !connection.isClosed();
+    return connection != null && connection.isEstablished() ? connection : null;
   }
 
   List<Connection> listEstablishedConnections() {

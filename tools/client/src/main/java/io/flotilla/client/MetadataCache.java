@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -282,7 +283,21 @@ final class MetadataCache {
         }
       }
     }
+    updateLeadingBrokers();
     return topicErrors;
+  }
+
+  private void updateLeadingBrokers() {
+    Set<Broker> leaders = new HashSet<>();
+    for (String topic : topicVersions.keySet()) {
+      for (Partition partition : requireNonNull(findCurrentPartitions(topic))) {
+        Partition.Route route = partition.getRoute();
+        if (route != null) {
+          leaders.add(route.leader());
+        }
+      }
+    }
+    brokersById.values().forEach(broker -> broker.setLeading(leaders.contains(broker)));
   }
 
   private void applyTopic(MetadataResponseData.MetadataResponseTopic topic) {

@@ -6,10 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A partition and its cached leader. A client has one instance per partition. Thread-safe. */
 public final class Partition {
-  /** {@code changeNanos} is when {@code leader} replaced another one, and null for the first. */
-  record Route(Broker leader, int leaderEpoch, @Nullable Long changeNanos) {
+  record LeaderChange(Broker previousLeader, long timeNanos) {}
+
+  /** {@code change} is the one that brought {@code leader}, and null for the first leader. */
+  record Route(Broker leader, int leaderEpoch, @Nullable LeaderChange change) {
     boolean hasChangedLeaderWithin(long durationNanos) {
-      return changeNanos != null && System.nanoTime() - changeNanos < durationNanos;
+      return change != null && System.nanoTime() - change.timeNanos < durationNanos;
     }
   }
 
@@ -54,12 +56,11 @@ public final class Partition {
   synchronized void updateRoute(Broker leader, int leaderEpoch) {
     Route current = route;
     if (current == null) {
-      setRoute(new Route(leader, leaderEpoch, /* changeNanos= */ null));
+      setRoute(new Route(leader, leaderEpoch, /* change= */ null));
     } else if (leaderEpoch >= current.leaderEpoch && !leader.equals(current.leader)) {
-      current.leader.recordReplacement();
-      setRoute(new Route(leader, leaderEpoch, System.nanoTime()));
+      setRoute(new Route(leader, leaderEpoch, new LeaderChange(current.leader, System.nanoTime())));
     } else if (leaderEpoch > current.leaderEpoch) {
-      setRoute(new Route(leader, leaderEpoch, current.changeNanos));
+      setRoute(new Route(leader, leaderEpoch, current.change));
     }
   }
 

@@ -102,6 +102,9 @@ final class PartitionQueue {
       producer.metadata.proxies.recordAcknowledgment(
           requireNonNull(attemptConnection).getBroker(), batch.getAttemptNanos(), nowNanos);
       recordStall(batch, nowNanos);
+      if (result.currentLeader().leaderId() >= 0 && producer.followsLeaderHints) {
+        connectToLeader(result.currentLeader());
+      }
       batch.acknowledge(result.baseOffset());
       while (!window.isEmpty() && window.getFirst().isAcknowledged()) {
         window.removeFirst();
@@ -131,12 +134,32 @@ final class PartitionQueue {
         !isDefiniteRefusal(error));
   }
 
+  /**
+   * Follows the hint of an acknowledgment. Its sender forwards until the connection is established.
+   */
+  private void connectToLeader(ProduceResponseData.LeaderIdAndEpoch hint) {
+    Partition.Route previous = partition.getRoute();
+    producer.metadata.updateLeader(partition, hint.leaderId(), hint.leaderEpoch());
+    if (partition.hasRouteChanged(previous)) {
+      // The sender can be switched off before the other partitions that have left it are used.
+      producer.metadata.requestRefresh();
+    }
+    producer.routes.refreshRoutes();
+    Partition.Route route = partition.getRoute();
+    if (route != null) {
+      producer.connections.getConnection(route.leader());
+    }
+  }
+
   /** Decides whether the next attempt can use a proxy. {@code hintEpoch} is -1 without a hint. */
   private void recordRedirect(Errors error, int hintEpoch) {
     Partition.Route route = requireNonNull(attemptRoute);
     boolean timedOut = error == Errors.REQUEST_TIMED_OUT;
     boolean unrouted =
         error == Errors.NOT_LEADER_OR_FOLLOWER || error == Errors.LEADER_NOT_AVAILABLE;
+    if (unrouted) {
+      requireNonNull(attemptConnection).recordRedirect();
+    }
     if (hintEpoch >= route.leaderEpoch()) {
       redirectEpoch = Math.max(redirectEpoch, hintEpoch);
     } else if (isUsingProxy() && (timedOut || unrouted) && !ProxySelector.isPropagating(route)) {
@@ -147,7 +170,7 @@ final class PartitionQueue {
   }
 
   /** Returns whether the latest attempts went to another node than the leader of their route. */
-  boolean isUsingProxy() {
+  private boolean isUsingProxy() {
     return attemptRoute != null
         && attemptConnection != null
         && !attemptConnection.getBroker().equals(attemptRoute.leader());
@@ -303,7 +326,7 @@ final class PartitionQueue {
   private void fillWindow() {
     if (inFlightCount == 0) {
       attemptRoute = producer.routes.getRoute(partition);
-    } else if (producer.routes.hasRouteChanged(partition, attemptRoute)) {
+    } else if (producer.routes.hasRouteChanged(partition, attemptRoute) || canLeaveProxy()) {
       return;
     }
     Connection connection = attemptRoute == null ? null : selectConnection(attemptRoute);
@@ -326,6 +349,12 @@ final class PartitionQueue {
       window.add(createBatch());
       sendBatch(connection, window.getLast());
     }
+  }
+
+  private boolean canLeaveProxy() {
+    return isUsingProxy()
+        && producer.connections.findEstablishedConnection(requireNonNull(attemptRoute).leader())
+            != null;
   }
 
   private @Nullable Connection selectConnection(Partition.Route route) {

@@ -116,11 +116,6 @@ final class ProduceBatch implements Request {
   }
 
   @Override
-  public boolean isProxied() {
-    return queue.isUsingProxy();
-  }
-
-  @Override
   public int estimateBodyBytes() {
     return ProduceEncoder.computeMaxOverheadBytes(contents) + recordBytes;
   }

@@ -1,5 +1,7 @@
 package io.flotilla.client;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -9,11 +11,12 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * After a failover, all producers would connect to the successor at once. Other nodes forward their
- * appends instead, until they redirect each producer in its turn. Thread-safe.
+ * After a change of the leader, all producers would connect to the new one at once. The previous
+ * leader forwards their appends instead, or after a failure any node, and tells each producer when
+ * to connect. Thread-safe.
  */
 final class ProxySelector {
-  /** Exceeds the time for which nodes forward appends after a failover. */
+  /** Exceeds the time for which nodes forward appends after a change of the leader. */
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(24);
 
   /** Below the election timeout, so a node that has failed together with the leader exceeds it. */
@@ -21,6 +24,9 @@ final class ProxySelector {
 
   /** Every node that can reach the successor has its route by then. */
   private static final long PROPAGATION_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
+  /** A node that leads nothing can be switched off after this time without an append. */
+  private static final long DRAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A proxy may exceed twice the median latency by this much. */
   private static final long LATENCY_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -51,10 +57,28 @@ final class ProxySelector {
   /** Returns null if an append for {@code route} goes to its leader. */
   @Nullable Connection findProxy(Partition.Route route, ConnectionPool connections) {
     if (!route.hasChangedLeaderWithin(PERIOD_NANOS)
-        || System.nanoTime() - periodEndNanos >= 0
-        || connections.hasConnection(route.leader())) {
+        || connections.findEstablishedConnection(route.leader()) != null) {
       return null;
     }
+    Connection previous = findPreviousLeader(requireNonNull(route.change()), connections);
+    return previous != null || System.nanoTime() - periodEndNanos >= 0
+        ? previous
+        : findResponsiveNode(connections);
+  }
+
+  private static @Nullable Connection findPreviousLeader(
+      Partition.LeaderChange change, ConnectionPool connections) {
+    Broker broker = change.previousLeader();
+    Connection connection = connections.findEstablishedConnection(broker);
+    return connection == null
+            || connection.hasRedirectedSince(change.timeNanos())
+            || (!broker.isLeading()
+                && (broker.isUnresponsive() || broker.getSilenceNanos() >= DRAIN_NANOS))
+        ? null
+        : connection;
+  }
+
+  private @Nullable Connection findResponsiveNode(ConnectionPool connections) {
     List<Connection> established = connections.listEstablishedConnections();
     List<Connection> responsive =
         established.stream()
@@ -64,7 +88,7 @@ final class ProxySelector {
       return selectFastConnection(responsive);
     }
     return established.stream()
-        .filter(connection -> !connection.getBroker().isReplaced())
+        .filter(connection -> connection.getBroker().isLeading())
         .min(Comparator.comparingLong(connection -> connection.getBroker().getSilenceNanos()))
         .orElse(null);
   }

@@ -25,11 +25,6 @@ interface Request {
     return null;
   }
 
-  /** Returns whether this request was sent to another node than the leader, which forwards it. */
-  default boolean isProxied() {
-    return false;
-  }
-
   /** {@code response} may refer to a buffer that is valid only during the call. */
   void handleResponse(ApiMessage response);
 

@@ -59,6 +59,9 @@ final class MockCluster implements AutoCloseable {
   /** These nodes store appends for the partitions of other leaders. */
   final Set<Integer> forwardingNodeIds = ConcurrentHashMap.newKeySet();
 
+  /** Their acknowledgments then name the leader. */
+  volatile boolean hintingInAcknowledgments;
+
   private final List<MockPartition> partitions = new ArrayList<>();
   private long nextProducerId;
   private int sessionId = 1;
@@ -216,6 +219,12 @@ final class MockCluster implements AutoCloseable {
             case STORE_AND_DISCONNECT ->
                 throw new IOException("Disconnected after " + partition.appendBatch(records));
           };
+      if (hintingInAcknowledgments && partition.leaderId != nodeId) {
+        result
+            .currentLeader()
+            .setLeaderId(partition.leaderId)
+            .setLeaderEpoch(partition.leaderEpoch);
+      }
     }
     var response = new ProduceResponseData();
     response

@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +51,65 @@ final class ProxyTest extends ClientFixture {
   }
 
   @Test
+  void staysAtPreviousLeaderAfterRefreshUntilItsRedirect() {
+    moveWithForwarding();
+    assertAppendedThrough(0, 0);
+
+    cluster.forwardingNodeIds.clear();
+    assertAppendedThrough(SUCCESSOR_ID, 1);
+  }
+
+  @Test
+  void appendsThroughPreviousLeaderWhileItConnectsAfterHint() {
+    moveWithForwarding();
+    var released = new CompletableFuture<Boolean>();
+    var accepted = new CompletableFuture<Boolean>();
+    cluster.nodes.get(SUCCESSOR_ID).responseListener = delayClusterQuery(accepted, released);
+    cluster.hintingInAcknowledgments = true;
+    assertAppendedThrough(0, 0);
+    accepted.join();
+    assertAppendedThrough(0, 1);
+
+    released.complete(true);
+    producer.openConnections(partitions).join();
+    assertAppendedThrough(SUCCESSOR_ID, 2);
+  }
+
+  @Test
+  void keepsConnectionToSlowNodeThatLeadsOtherPartitions() {
+    moveWithForwarding();
+    cluster.nodes.getFirst().responseListener =
+        _ -> LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
+    client.getStallMonitor().setThreshold(Duration.ZERO);
+    long startNanos = System.nanoTime();
+
+    assertAppendedAt(0, "slow");
+
+    // On a starved machine, the node counts as silent.
+    assumeThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(1));
+    assertAcknowledgedBy(0);
+  }
+
+  /** The client learns of the move from a refresh. */
+  private void moveWithForwarding() {
+    cluster.forwardingNodeIds.add(0);
+    cluster.moveLeader(0, SUCCESSOR_ID);
+    var _ = client.listPartitions(List.of(MockCluster.TOPIC)).join();
+    assertThat(partitions.getFirst().getRoute().leader()).isEqualTo(getBroker(SUCCESSOR_ID));
+  }
+
+  /** Keeps a new connection unestablished until {@code released} completes. */
+  private static Consumer<ApiMessage> delayClusterQuery(
+      CompletableFuture<Boolean> accepted, CompletableFuture<Boolean> released) {
+    return request -> {
+      if (request instanceof MetadataRequestData query && query.topics().isEmpty()) {
+        accepted.complete(true);
+        released.join();
+      }
+    };
+  }
+
+  @Test
   void followsRedirectWithoutProxy() {
     cluster.moveLeader(0, SUCCESSOR_ID);
 
@@ -79,13 +140,7 @@ final class ProxyTest extends ClientFixture {
     var _ = appendValue(1, "connects").join();
     var released = new CompletableFuture<Boolean>();
     var accepted = new CompletableFuture<Boolean>();
-    cluster.nodes.getFirst().responseListener =
-        request -> {
-          if (request instanceof MetadataRequestData query && query.topics().isEmpty()) {
-            accepted.complete(true);
-            released.join();
-          }
-        };
+    cluster.nodes.getFirst().responseListener = delayClusterQuery(accepted, released);
     CompletableFuture<AppendResult> result = appendValue(0, "value");
     accepted.join();
     cluster.moveLeader(0, SUCCESSOR_ID);
