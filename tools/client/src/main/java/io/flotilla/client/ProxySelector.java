@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * to connect. Thread-safe.
  */
 final class ProxySelector {
-  /** Exceeds the time for which nodes forward appends after a change of the leader. */
+  /** Exceeds the time for which nodes forward appends after a failover. */
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(24);
+
+  /** The same after a move, in which only the previous leader forwards. */
+  private static final long MOVE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(72);
 
   /** Below the election timeout, so a node that has failed together with the leader exceeds it. */
   private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -56,12 +59,14 @@ final class ProxySelector {
 
   /** Returns null if an append for {@code route} goes to its leader. */
   @Nullable Connection findProxy(Partition.Route route, ConnectionPool connections) {
-    if (!route.hasChangedLeaderWithin(PERIOD_NANOS)
+    if (!route.hasChangedLeaderWithin(MOVE_PERIOD_NANOS)
         || connections.findEstablishedConnection(route.leader()) != null) {
       return null;
     }
     Connection previous = findPreviousLeader(requireNonNull(route.change()), connections);
-    return previous != null || System.nanoTime() - periodEndNanos >= 0
+    return previous != null
+            || !route.hasChangedLeaderWithin(PERIOD_NANOS)
+            || System.nanoTime() - periodEndNanos >= 0
         ? previous
         : findResponsiveNode(connections);
   }
