@@ -81,6 +81,10 @@ final class ClassPreloader {
   /** Runs no static initializer, so other threads can run. */
   void initializeDeferredClasses() {
     for (Class<?> type : deferredClasses) {
+      // Thousands of methods refer to interfaces such as Set, which nothing else initializes.
+      if (type.isInterface()) {
+        pacer.run();
+      }
       var _ = loadClass(type.getName(), /* initialize= */ true);
     }
   }

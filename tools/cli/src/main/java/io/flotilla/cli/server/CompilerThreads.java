@@ -23,6 +23,9 @@ final class CompilerThreads {
    */
   private static final int C2_NICE_INCREMENT = 10;
 
+  /** Another thread of the JVM queues the methods of a class that has been initialized. */
+  private static final long ENQUEUE_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -54,6 +57,7 @@ final class CompilerThreads {
   /** Returns after {@link #IDLE_TIMEOUT_NANOS} at the latest. */
   void waitUntilC1IsIdle() {
     long deadlineNanos = System.nanoTime() + IDLE_TIMEOUT_NANOS;
+    LockSupport.parkNanos(ENQUEUE_DELAY_NANOS);
     while (!isC1Idle() && System.nanoTime() - deadlineNanos < 0) {
       LockSupport.parkNanos(POLL_INTERVAL_NANOS);
     }

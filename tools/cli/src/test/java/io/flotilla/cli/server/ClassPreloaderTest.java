@@ -64,4 +64,18 @@ class ClassPreloaderTest {
 
     assertThat(waitCount).hasValue(3);
   }
+
+  @Test
+  void waitsForCompilerBeforeEachDeferredInterface() {
+    var waitCount = new AtomicInteger();
+    var preloader =
+        new ClassPreloader(
+            List.of("java.util.Set(no method)", "java.util.Map(no method)"),
+            waitCount::incrementAndGet);
+    waitCount.set(0);
+
+    preloader.initializeDeferredClasses();
+
+    assertThat(waitCount).hasValue(2);
+  }
 }
