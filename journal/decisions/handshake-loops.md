@@ -51,6 +51,9 @@ The shares of a handshake loop's profile, with TLS 1.3 and SCRAM on a cold JVM: 
 compiled and interpreted Java 36%. SCRAM is 13% in all. No other part exceeds 4%.
 
 - Netty deflated the certificate in each handshake, which is now off.
+- A client without a certificate caused two exceptions with stack traces, 3% of the profile, which are gone.
+- A later profile has BoringSSL at 36%, the kernel at 18% and SCRAM at 12%, of which the decoy is 3% and the regular expressions 2%. With the 0.44 ms of a handshake in memory and the kernel's 0.13 ms,
+  the limit is about 0.57 ms of today's 0.7. On virtual machines at 200 connections/s one costs 1.3 to 1.6 ms, probably because each of its round trips wakes an idle processor. Stock clients fix the number of those.
 - X25519 without ML-KEM would save about a sixth, and give up the post-quantum key exchange with the clients that offer it. Not done.
 - Session tickets that all nodes accept would not help a new leader: clients keep their sessions by host and port.
 

@@ -41,7 +41,7 @@ Kafka paths or a leader's, and its compiled Raft code assumes that it stays a fo
 
 **What did not help.**
 
-- A lower priority for the compiler threads made no measurable difference, and could starve them on a small machine.
+- A lower priority for the compiler threads made no measurable difference on 16 CPUs. [On 3 it does](#a-new-leader-with-5000-clients).
 - `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` should prevent deoptimization at a change of role. With
   Shenandoah's barriers, C2 was still busy 50 s after the start, and the one run had a backlog of 25 s in its warm-up.
 
@@ -101,6 +101,36 @@ The training uses the same flags. With that cache, on 16 CPUs, the defaults need
 
 The effect on the highest rate of a group was not measured. `-XX:PerMethodTrapLimit=100 -XX:PerBytecodeTrapLimit=4 -XX:MaxInlineLevel=15 -XX:FreqInlineSize=325 -XX:InlineSmallCode=2500`
 in `FLOTILLA_JAVA_OPTIONS` restores the defaults.
+
+## A new leader with 5,000 clients
+
+**Problem.** On machines with 4 vCPUs, the successor of a failed leader compiled for 4 CPU-s while its clients connected, and the new leader of a growth for 11.
+C2 had three times the weight of a handshake loop.
+
+**Why methods stay at tier 2.** HotSpot's `CompilationPolicy` takes one step for a trained method when the last class of a recorded compilation is initialized: from the interpreter to tier 2,
+or from there to C2. Mostly the classes of both compilations are complete before the first step has run, so the second never comes. About 9,400 methods get tier 2 and 1,100 C2.
+The others wait for their first notification, at 2,048 calls, so 5,000 connections sent about 820 methods to C2. The training misses little: 340 methods, mostly lambdas, had no code, and C1 needed 0.2 s for them.
+
+That work repays slowly. A compilation takes about 6 ms, a connection cost 0.76 ms at tier 2 and 0.69 ms after C2, and most of an append is system calls.
+
+| Option | Result |
+| --- | --- |
+| **C2 at nice 10** | Stall of a killed leader 2.7 s against 3.6 s, one run each. C2 keeps 0.2 to 0.6 cores on a saturated node |
+| C2 at nice 19, or `SCHED_IDLE` | A prototype with nice 19 gained a third. Not chosen: a preempted compiler thread can hold the queue's lock or delay a safepoint, and an unprivileged process cannot raise it again |
+| **Notification at 65,536 calls** | C2 used 1.9 and 1.4 CPU-s in the successor's first 5 s, against 4.3 and 3.9. On real machines a new leader's C2 fell from 430 to 190 ms/s |
+| At 16,384 calls | 3.2 CPU-s |
+| Also ten times the thresholds of tier 4 | 0.7 CPU-s. Committed, and **reverted**: see below |
+| `-XX:+SkipTier2IfPossible` | Not run. A queued method stays in the interpreter, so a restarted leader would wait for all of C2's work |
+| Queue the methods through the WhiteBox API, or warm an idle node with a cluster in its own JVM | Not built: a test interface on the boot class path, or a second server with its own files. Warming followers from outside had gained as much as the priority |
+
+**The thresholds of tier 4 cost a fifth of a leader's CPU, for good.** The first comparison had 8,000 appends/s, where a difference of 5% passed as noise. Real machines showed it, and then 50,000 appends/s:
+the client loops and the node thread used 12.0 and 11.9 CPU-s per 5 s against 10.3 and 9.7, with an idle C2. The probable cause is that a profile counts as mature from a fifth of `Tier4InvocationThreshold`,
+so C2 ignored the trained ones. `-XX:ProfileMaturityPercentage=2` seemed to remove the cost, and with it the gain; those runs were disturbed.
+
+**Cost of the later notification.** Two nodes ran at the same time on the same CPUs, with 1,000 clients and 5,000 appends/s each, since alternating runs differed more than the flags.
+In the first 30 s the client loops and the node thread used 14.1 CPU-s against 13.1, and in the next 40 s 17.5 against 17.5. On real machines the steady leaders used as much as before.
+
+[A restart](restart-under-load.md) has the cost of the eager compilation itself.
 
 ## The descriptor table
 

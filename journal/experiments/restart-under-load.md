@@ -22,10 +22,10 @@ and a queued method cannot be compiled sooner. An idle node hides that.
 | The same with five times the training's thresholds, or two C1 threads | 3.5, 4.9 | over 5.8, 5.5 | Only 1,600 methods fewer; the queue has one lock |
 | Classes without a static initializer on another thread, paced; the others at once | over 8.6 | 3.8 | Stall 21.5 s: the others release most methods |
 | **Both parts paced, 16 classes at a time** | 4.1 | 3.7 | Chosen |
-| The same with a wait after each interface | 2.8 against 2.8 | 3.0 against 2.9 | Removes a burst of 2,500 methods, without a measurable gain |
+| **The same with a wait before each deferred interface** | 4.4, 4.5 against 6.7, 5.9 | 4.9, 5.2 against 5.2, 5.1 | Chosen. Interfaces such as `Set` released 2,500 methods at once. On a quiet machine that cost nothing (2.8 s in both), so it was rejected at first |
 
 Only classes without a static initializer can be initialized beside other threads without the risk of a deadlock, and only after all their supertypes. The first version also waited on nodes
-that do not compile eagerly, which delayed their start by 0.4 to 0.8 s.
+that do not compile eagerly, which delayed their start by 0.4 to 0.8 s. The waits delay listening on a machine with one or two CPUs, where they save the most CPU time; that was not measured.
 
 **2. The listener accepted one connection per iteration of its loop.** Netty's epoll transport continues to read if a read has filled its buffer, and for a listener compares the new descriptor with 1.
 So the kernel's queue of 4,096 overflowed, and `HandshakeQueue` had nothing to order by address. A poll now accepts 64: overflows fell from 198 to 4,939 per run to 0.

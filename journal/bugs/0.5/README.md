@@ -95,3 +95,5 @@
 - [The recovery of a second owner deleted its appends](second-owner-recovered-early.md)
 - [A catalog leader that resumed a snapshot in its term hid a change (partly open)](catalog-resumed-in-its-term.md)
 - [A group that was rolled back as a whole reused offsets without notice (partly open)](group-behind-its-reported-commit.md)
+- [A new leader compiled while its clients waited](compiler-before-handshakes.md)
+- [A restarted leader served its clients in the interpreter](restarted-leader-in-interpreter.md)
