@@ -1,9 +1,9 @@
 package io.flotilla.kafka.network;
 
-import static io.flotilla.kafka.network.NativeFunctions.linkFunction;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 
 /** Changes the nice values of threads. The JVM ignores {@link Thread#setPriority} on Linux. */
@@ -15,9 +15,9 @@ public final class ThreadPriorities {
   private static final int PRIO_PROCESS = 0;
 
   private static final MethodHandle GET_PRIORITY =
-      linkFunction("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+      findFunction("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
   private static final MethodHandle SET_PRIORITY =
-      linkFunction("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+      findFunction("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
 
   private ThreadPriorities() {}
 
@@ -32,5 +32,11 @@ public final class ThreadPriorities {
     } catch (Throwable e) {
       throw new IllegalStateException("Cannot call setpriority: threadId=" + threadId, e);
     }
+  }
+
+  @SuppressWarnings("restricted") // The launcher enables native access.
+  private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
   }
 }

@@ -60,7 +60,6 @@ public final class ServerCommand implements Callable<Integer> {
       System.out.println("The settings are valid.\n" + formatSettings(options));
       return ExitCode.OK;
     }
-    HeapPreloader.startPreloading();
     var compilerThreads = new CompilerThreads(Path.of("/proc/self/task"));
     compilerThreads.lowerC2Priority();
     ClassPreloader.preloadClasses(compilerThreads);
