@@ -40,4 +40,4 @@ That relieves the network and the starting node's kernel, and does not affect st
 
 **Touching the heap in the background.** `-XX:+AlwaysPreTouch` took 0.3 to 0.6 s on the fleet, and here 0.4 s or, when the host had to supply the 4 GiB first, 6 s. A thread that called
 `madvise(MADV_POPULATE_WRITE)` in steps of 2 MiB saved the 0.4 s. In the slow case the other threads ran at a third of their speed meanwhile, and the node listened after 10 s instead of about 9.
-Whether the mapping's lock or the host serialized them was not traced. Not kept.
+Whether the mapping's lock or the host serialized them was not traced. Not kept; the commit "Touch the heap in the background" has it.
