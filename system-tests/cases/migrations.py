@@ -76,6 +76,28 @@ def test_librdkafka_leaves_with_all_partitions(cluster):
     check_equal(producer.stop_load().find_violations(), [])
 
 
+def check_idle_librdkafka_leaves(cluster, command):
+    """The producer sends nothing during the command. The leader loses power when that returns."""
+    create_cluster(cluster)
+    producer = RecordingProducer(cluster, "auth", PARTITIONS)
+    check_equal(producer.try_appends(4, 20), 4)
+    node = cluster.list_followers()[0] if cluster.is_control else cluster.get_leader()
+    cluster.run_command(f"node {command.format(node.node_id)} --wait")
+    cluster.cut_links([node.node_id], [*cluster.nodes, network.CLIENT_ID])
+    cluster.kill_nodes([node.node_id])
+    acknowledged_count = producer.try_appends(4, 10)
+    check_promise(acknowledged_count == 4, "4 appends within 10 s", acknowledged_count)
+    check_equal(producer.find_violations(), [])
+
+
+def test_idle_librdkafka_leaves_in_replacement(cluster):
+    check_idle_librdkafka_leaves(cluster, "replace {} --with 4 --yes")
+
+
+def test_idle_librdkafka_leaves_in_maintenance(cluster):
+    check_idle_librdkafka_leaves(cluster, "maintenance start {}")
+
+
 def check_numbered_producer(cluster, producer):
     """Every record is acknowledged, and stored once and in order."""
     wait_until("the producer appends", lambda: cluster.count_records("auth") > 200, 60)

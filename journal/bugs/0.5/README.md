@@ -97,3 +97,4 @@
 - [A group that was rolled back as a whole reused offsets without notice (partly open)](group-behind-its-reported-commit.md)
 - [A new leader compiled while its clients waited](compiler-before-handshakes.md)
 - [A restarted leader served its clients in the interpreter](restarted-leader-in-interpreter.md)
+- [Idle connections outlived a replacement](idle-connections-at-switch-off.md)

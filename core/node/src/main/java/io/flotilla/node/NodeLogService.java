@@ -1,6 +1,7 @@
 package io.flotilla.node;
 
 import io.flotilla.common.log.BatchImport;
+import io.flotilla.common.log.DrainListener;
 import io.flotilla.common.log.Failover;
 import io.flotilla.common.log.ImportedBounds;
 import io.flotilla.common.log.LogReader;
@@ -64,7 +65,7 @@ record NodeLogService(
   }
 
   @Override
-  public void setDrainListener(Consumer<Boolean> listener) {
+  public void setDrainListener(DrainListener listener) {
     forwarder.getDrain().setListener(listener);
   }
 

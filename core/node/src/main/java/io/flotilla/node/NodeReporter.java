@@ -162,7 +162,7 @@ final class NodeReporter {
             wal.getMarkerSyncAgeNanos() >= STATE_DISK_TIMEOUT_NANOS,
             stallCause,
             context.getMessenger().getFormatVersion() >= LogService.FORWARDING_FORMAT_VERSION
-                && (forwarder.hasMigratingClients() || forwarder.getDrain().hasClients()),
+                && (hasForwardedClients() || forwarder.getDrain().hasIdleConnections()),
             cleaner.listStalls(),
             context.getMessenger().getFormatVersion() >= 5 ? stealMonitor.findSteal() : null);
     context
@@ -173,6 +173,10 @@ final class NodeReporter {
             report,
             2 * INTERVAL_NANOS,
             this::applySettings);
+  }
+
+  private boolean hasForwardedClients() {
+    return forwarder.hasMigratingClients() || forwarder.getDrain().hasClients();
   }
 
   private TopologySummary summarizeTopology() {
@@ -187,6 +191,9 @@ final class NodeReporter {
     if (response instanceof GroupResponse.Encoded(byte[] bytes)) {
       ControlEndpoints.Settings settings = ControlEndpoints.Settings.CODEC.decode(bytes);
       forwarder.getDrain().setDraining(settings.draining());
+      if (!hasForwardedClients() && host.listReplicas().stream().noneMatch(Replica::isLeading)) {
+        forwarder.getDrain().closeIdleConnections();
+      }
       host.listReplicas()
           .forEach(
               replica -> replica.getRaft().setDeferringElections(settings.deferringElections()));

@@ -134,7 +134,7 @@ public final class KafkaServer implements AutoCloseable {
         new BackgroundRecordParser(
             validationExecutor, nodeThread, options.apiLimits().maxDecompressedBatchBytes());
     nodeThread.execute(() -> logService.serveForwardedRequests(recordParser));
-    nodeThread.execute(() -> logService.setDrainListener(backend.forwardingStatus()::setDraining));
+    nodeThread.execute(() -> logService.setDrainListener(backend.forwardingStatus()));
     var handlers =
         new ApiHandlers(
             backend, options.apiLimits(), eventLoops.next(), validationExecutor, recordParser);

@@ -130,7 +130,7 @@ public interface LogService extends PartitionService {
    * Tells {@code listener} whether this node is in maintenance or at the end of its retirement. The
    * clients of forwarding services must then be redirected, and the operation waits for that.
    */
-  default void setDrainListener(Consumer<Boolean> listener) {}
+  default void setDrainListener(DrainListener listener) {}
 
   /**
    * The requests that other nodes forward are refused, and no log is cleaned, until this has been

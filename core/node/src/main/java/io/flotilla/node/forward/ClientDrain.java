@@ -1,14 +1,15 @@
 package io.flotilla.node.forward;
 
-import java.util.function.Consumer;
+import io.flotilla.common.log.DrainListener;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks the producers that depend on forwarding, which must leave before a node is switched off.
  */
 public final class ClientDrain {
   private final LongSupplier clock;
-  private Consumer<Boolean> listener = _ -> {};
+  private @Nullable DrainListener listener;
   private boolean draining;
   private boolean stopping;
   private long drainStartNanos;
@@ -19,17 +20,36 @@ public final class ClientDrain {
     idleDeadlineNanos = clock.getAsLong();
   }
 
-  public void setListener(Consumer<Boolean> listener) {
+  public void setListener(DrainListener listener) {
     this.listener = listener;
-    listener.accept(draining);
+    listener.setDraining(draining);
   }
 
   public void setDraining(boolean draining) {
     if (draining != this.draining) {
       this.draining = draining;
       drainStartNanos = clock.getAsLong();
-      listener.accept(draining);
+      if (listener != null) {
+        listener.setDraining(draining);
+      }
     }
+  }
+
+  /**
+   * Must follow the migration: a closure sends its client to the new leader, whatever the pace of
+   * the redirects is. Has no effect outside a drain.
+   */
+  public void closeIdleConnections() {
+    if (draining && listener != null) {
+      listener.closeIdleConnections();
+    }
+  }
+
+  /** Is true before the drain too, as {@link #hasClients} is. */
+  public boolean hasIdleConnections() {
+    return listener != null
+        && listener.hasIdleConnections()
+        && !(draining && clock.getAsLong() - drainStartNanos >= Handovers.RETENTION_NANOS);
   }
 
   public void recordShutdown() {

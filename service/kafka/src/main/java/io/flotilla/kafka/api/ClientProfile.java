@@ -147,6 +147,11 @@ public final class ClientProfile {
     return software == Software.JAVA || software == Software.LIBRDKAFKA;
   }
 
+  /** Other clients notice the closure of an idle connection only at their next request. */
+  public boolean refreshesRoutesAtClosure() {
+    return software == Software.JAVA || software == Software.LIBRDKAFKA;
+  }
+
   /** OUT_OF_ORDER_SEQUENCE_NUMBER stops a librdkafka producer for all its topics. */
   public boolean stopsAtSequenceGap() {
     return software == Software.LIBRDKAFKA;

@@ -2,6 +2,8 @@ package io.flotilla.kafka.api;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flotilla.common.log.DrainListener;
+import io.flotilla.kafka.network.IdleConnectionDrain;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
@@ -9,7 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
 
 /** What the policies of all connections of a node share. Thread-safe. */
-public final class ForwardingStatus {
+public final class ForwardingStatus implements DrainListener {
   /** Outlasts a client's backoff between a failure and its Metadata request. */
   private static final long FAILURE_RETENTION_NANOS = SECONDS.toNanos(10);
 
@@ -20,6 +22,8 @@ public final class ForwardingStatus {
 
   /** The clients to which this node has named a single leader, the latest last. */
   private final SequencedSet<Long> singleLeaderClientKeys = new LinkedHashSet<>();
+
+  private final IdleConnectionDrain idleConnections = new IdleConnectionDrain();
 
   private volatile boolean stopping;
   private volatile boolean draining;
@@ -36,8 +40,24 @@ public final class ForwardingStatus {
     stopping = true;
   }
 
+  public IdleConnectionDrain getIdleConnections() {
+    return idleConnections;
+  }
+
+  @Override
   public void setDraining(boolean draining) {
     this.draining = draining;
+    idleConnections.resetPeriod();
+  }
+
+  @Override
+  public void closeIdleConnections() {
+    idleConnections.closeConnections();
+  }
+
+  @Override
+  public boolean hasIdleConnections() {
+    return idleConnections.hasPendingConnections();
   }
 
   boolean isLeaving() {

@@ -134,7 +134,7 @@ public final class ApiHandlers {
       case DESCRIBE_GROUPS -> new GroupAdminHandlers(groups)::describeGroups;
       case DELETE_GROUPS -> new GroupAdminHandlers(groups)::deleteGroups;
       case SASL_HANDSHAKE, SASL_AUTHENTICATE -> new SaslHandler();
-      case API_VERSIONS -> new ApiVersionsHandler();
+      case API_VERSIONS -> new ApiVersionsHandler(backend.forwardingStatus().getIdleConnections());
       case DELETE_TOPICS -> new DeleteTopicsHandler(backend, topicResolver);
       case CREATE_PARTITIONS -> new CreatePartitionsHandler(backend);
       case ALTER_CONFIGS -> new AlterConfigsHandler(backend)::handleReplacement;

@@ -2,6 +2,7 @@ package io.flotilla.kafka.metadata;
 
 import io.flotilla.kafka.api.ApiHandler;
 import io.flotilla.kafka.api.Request;
+import io.flotilla.kafka.network.IdleConnectionDrain;
 import io.flotilla.kafka.protocol.Api;
 import java.util.EnumSet;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -11,6 +12,11 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** ApiVersions. */
 public final class ApiVersionsHandler implements ApiHandler {
+  private final IdleConnectionDrain idleConnections;
+
+  public ApiVersionsHandler(IdleConnectionDrain idleConnections) {
+    this.idleConnections = idleConnections;
+  }
 
   @Override
   public void handleRequest(Request request) {
@@ -18,6 +24,9 @@ public final class ApiVersionsHandler implements ApiHandler {
     String softwareName =
         served ? request.parseBody(ApiVersionsRequestData::new).clientSoftwareName() : "";
     request.client().profile.recordApiVersionsRequest(request.version(), softwareName);
+    if (request.client().profile.refreshesRoutesAtClosure()) {
+      idleConnections.addConnection(request.getConnection());
+    }
     var response = new ApiVersionsResponseData();
     for (Api api : EnumSet.complementOf(EnumSet.of(Api.BACKUP))) {
       response
