@@ -8,7 +8,7 @@ from harness import users
 from harness.client_delay import delay_client_packets
 from harness.drivers import start_kafkajs
 from harness.librdkafka import read_partitions
-from harness.promise import check_equal, mark_slow
+from harness.promise import check_equal, mark_expected_failure, mark_slow
 from harness.support import check_condition, log_event, wait_until
 
 PRODUCER_COUNT = 48
@@ -61,6 +61,7 @@ def check_producers(cluster, indexes_by_topic, settings, inject_faults):
 
 
 @mark_slow
+@mark_expected_failure
 def test_two_topics_without_majority(cluster, create_arguments):
     """Producers at their defaults send one record each to two groups, of which one loses two nodes.
 

@@ -8,7 +8,7 @@ from confluent_kafka.admin import NewPartitions, NewTopic
 from harness.apache_kafka import ApacheKafka
 from harness.drivers import start_kafkajs
 from harness.librdkafka import read_partitions
-from harness.promise import check_equal, mark_ci, mark_expected_failure
+from harness.promise import check_equal, mark_expected_failure
 from harness.support import check_condition, log_event, wait_until
 
 PRODUCER_COUNT = 24
@@ -34,7 +34,9 @@ def count_lost_records(cluster, bootstrap, settings, connect_delay_ms, change_le
     return lost_count
 
 
-def check_refresh_during_connect(cluster, settings):
+@mark_expected_failure
+@pytest.mark.parametrize("is_idempotent", [False, True])
+def test_refresh_during_connect(cluster, is_idempotent):
     """The producers' node is in maintenance, except in a control run."""
 
     def start_maintenance():
@@ -43,21 +45,11 @@ def check_refresh_during_connect(cluster, settings):
 
     cluster.initialize(3, 1)
     cluster.run_command("topic create auth audit other --partitions 1")
+    settings = {"idempotent": is_idempotent}
     lost_count = count_lost_records(
         cluster, cluster.get_bootstrap([1]), settings, CONNECT_DELAY_MS, start_maintenance
     )
     check_equal(lost_count, 0)
-
-
-@mark_ci
-@pytest.mark.parametrize("is_idempotent", [False, True])
-def test_refresh_during_connect(cluster, is_idempotent):
-    check_refresh_during_connect(cluster, {"idempotent": is_idempotent})
-
-
-@mark_expected_failure
-def test_refresh_during_connect_without_topic_creation(cluster):
-    check_refresh_during_connect(cluster, {"allowAutoTopicCreation": False})
 
 
 def test_apache_kafka_loses_call_at_change_of_leader(cluster):

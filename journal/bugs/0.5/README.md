@@ -89,7 +89,7 @@
 - [A coordinator with a smaller heap than its predecessor exhausted it](coordinator-with-smaller-heap.md)
 - [Creating many topics caused elections and status 503](elections-in-large-creation.md)
 - [A second restore with an earlier clock reused the offsets of the first](second-restore-with-earlier-clock.md)
-- [kafkajs omitted one topic of a successful call (partly open)](split-calls-of-kafkajs.md)
+- [kafkajs omitted one topic of a successful call (open)](split-calls-of-kafkajs.md)
 - [A proxy delivered an admin request after its client had left (partly open)](admin-requests-behind-a-proxy.md)
 - [A rolled-back group overwrote the last copy of an append (partly open)](appends-overwritten-after-a-reboot.md)
 - [The recovery of a second owner deleted its appends](second-owner-recovered-early.md)

@@ -19,7 +19,6 @@ import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,9 +35,6 @@ import org.jspecify.annotations.Nullable;
  * first requested, so a response is a few array copies.
  */
 final class MetadataEncoding {
-  /** No node has this ID. */
-  private static final int ALIAS_ID = 0;
-
   private static final int NO_LEADER_EPOCH = -1;
   private static final int TYPICAL_PARTITION_BYTES = 48;
   private static final int MAX_FRAMING_BYTES = 16;
@@ -56,29 +52,15 @@ final class MetadataEncoding {
   /** The replica fields of a partition, by group ID and leader. */
   private final Long2ObjectMap<byte[]> replicaFields = new Long2ObjectOpenHashMap<>();
 
-  /**
-   * {@code singleLeaderId}, if present, is named as the leader of every partition. With {@code
-   * aliased}, it is listed a second time for that role, under an ID that is the same for all nodes.
-   */
-  MetadataEncoding(
-      ClusterView view,
-      short version,
-      int localNodeId,
-      OptionalInt singleLeaderId,
-      boolean aliased) {
-    List<Broker> brokers = new ArrayList<>(listOnlineBrokers(view));
-    Broker leader =
-        aliased ? Brokers.findBroker(view, singleLeaderId.orElse(Brokers.NO_NODE)) : null;
-    if (leader != null) {
-      // kafkajs gives its bootstrap connection the last ID that has that address.
-      brokers.add(new Broker(ALIAS_ID, leader.host(), leader.port(), leader.zone()));
-    }
-    this.singleLeaderId = leader == null ? singleLeaderId : OptionalInt.of(ALIAS_ID);
+  /** {@code singleLeaderId}, if present, is named as the leader of every partition. */
+  MetadataEncoding(ClusterView view, short version, int localNodeId, OptionalInt singleLeaderId) {
+    this.singleLeaderId = singleLeaderId;
     this.view = view;
     this.version = version;
     this.flexible = Api.METADATA.isFlexible(version);
     this.prefix =
-        encodePrefix(brokers, Brokers.getControllerId(view, singleLeaderId.orElse(localNodeId)));
+        encodePrefix(
+            listOnlineBrokers(), Brokers.getControllerId(view, singleLeaderId.orElse(localNodeId)));
   }
 
   static long estimateBytes(Topic topic) {
@@ -168,7 +150,7 @@ final class MetadataEncoding {
   }
 
   /** Clients send ListGroups to every broker, and fail if one does not answer. */
-  private static List<Broker> listOnlineBrokers(ClusterView view) {
+  private List<Broker> listOnlineBrokers() {
     Set<Integer> offlineNodeIds = view.getConnectivity().offlineNodeIds();
     return view.getBrokers().stream()
         .filter(broker -> !offlineNodeIds.contains(broker.nodeId()))

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MetadataHandler implements ApiHandler {
 
-  private record Variant(short version, OptionalInt singleLeaderId, boolean aliased) {}
+  private record Variant(short version, OptionalInt singleLeaderId) {}
 
   private final Backend backend;
   private final TopicResolver topicResolver;
@@ -121,7 +121,6 @@ public final class MetadataHandler implements ApiHandler {
           lookup ->
               reserveResponse(
                   request,
-                  body,
                   lookup,
                   lookup.view().getTopics().values().stream()
                       .filter(topic -> request.isTopicAllowed(Permission.DESCRIBE, topic.name())),
@@ -142,7 +141,6 @@ public final class MetadataHandler implements ApiHandler {
                   pendingNames ->
                       reserveResponse(
                           request,
-                          body,
                           lookup,
                           topics.stream()
                               .flatMap(topic -> Stream.ofNullable(findTopic(lookup, topic))),
@@ -170,7 +168,6 @@ public final class MetadataHandler implements ApiHandler {
   /** Waits before the topics are encoded, and holds no view meanwhile. */
   private void reserveResponse(
       Request request,
-      MetadataRequestData body,
       TopicLookup lookup,
       Stream<Topic> topics,
       Set<Integer> confirmedPartitionIds,
@@ -183,7 +180,6 @@ public final class MetadataHandler implements ApiHandler {
             .policy
             .selectSingleLeader(
                 request, lookup.view(), includedTopics.stream().distinct(), confirmedPartitionIds);
-    boolean aliased = singleLeaderId.isPresent() && canSendToSeveralTopics(body);
     request
         .client()
         .memory
@@ -193,21 +189,11 @@ public final class MetadataHandler implements ApiHandler {
               ClusterView view = backend.getView();
               step.accept(
                   new TopicLookup(view, confirmed),
-                  getEncoding(view, request.version(), singleLeaderId, aliased));
+                  getEncoding(view, request.version(), singleLeaderId));
               if (isOtherNode(singleLeaderId)) {
                 request.getConnection().closeAfterResponses();
               }
             });
-  }
-
-  /**
-   * kafkajs looks up the leader of each topic of a call separately, and a refresh can come in
-   * between. It assigns records to requests by the leader's ID, so each request has the whole call
-   * only if that ID never changes. Its admin client, which would list the groups of both IDs,
-   * disallows topic creation.
-   */
-  private static boolean canSendToSeveralTopics(MetadataRequestData body) {
-    return body.allowAutoTopicCreation() && body.topics() != null && body.topics().size() > 1;
   }
 
   private boolean isOtherNode(OptionalInt nodeId) {
@@ -365,16 +351,16 @@ public final class MetadataHandler implements ApiHandler {
 
   @SuppressWarnings("ReferenceEquality") // Views are immutable, and comparing them is expensive.
   private MetadataEncoding getEncoding(
-      ClusterView view, short version, OptionalInt singleLeaderId, boolean aliased) {
+      ClusterView view, short version, OptionalInt singleLeaderId) {
     if (isOtherNode(singleLeaderId)) {
-      return new MetadataEncoding(view, version, backend.localNodeId(), singleLeaderId, aliased);
+      return new MetadataEncoding(view, version, backend.localNodeId(), singleLeaderId);
     }
     if (view != encodedView) {
       encodedView = view;
       encodingsByVariant.clear();
     }
     return encodingsByVariant.computeIfAbsent(
-        new Variant(version, singleLeaderId, aliased),
-        _ -> new MetadataEncoding(view, version, backend.localNodeId(), singleLeaderId, aliased));
+        new Variant(version, singleLeaderId),
+        _ -> new MetadataEncoding(view, version, backend.localNodeId(), singleLeaderId));
   }
 }
