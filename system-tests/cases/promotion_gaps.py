@@ -48,3 +48,19 @@ def test_topic_created_since_last_mirror_run(cluster):
         mirror_once(cluster, standby)
         standby.run_command(f"mirror promote --source {cluster.get_bootstrap()}")
     check_equal(standby.count_records("later"), 10)
+
+
+def test_source_topic_created_again_after_its_promotion(cluster):
+    """The standby has promoted a predecessor of 'refunds'; in a control run, none."""
+    cluster.initialize(1, 1)
+    standby = create_standby(cluster, 1)
+    for name in ("auth", "refunds"):
+        cluster.create_topic(name)
+    mirror_once(cluster, standby, "--topic auth" if cluster.is_control else "")
+    promotion = f"mirror promote --source {cluster.get_bootstrap()}"
+    if not cluster.is_control:
+        standby.run_command(f"{promotion} --topic refunds")
+    cluster.run_command("topic delete refunds --yes")
+    cluster.create_topic("refunds")
+    result = standby.try_command(promotion)
+    check_promise(result.returncode and "refunds" in result.stderr, "a refusal", result)

@@ -15,7 +15,6 @@ import io.flotilla.common.log.ResolvedTopics;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
-import io.flotilla.common.log.TopicImport;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.quota.Quota;
 import io.flotilla.common.runtime.ClusterSetting;
@@ -224,22 +223,6 @@ final class InMemoryCluster implements TopicService {
     Topic topic = createUnpublishedTopic(name, partitionCount);
     runOnNodeThread(this::publishView);
     return topic;
-  }
-
-  /** Creates a promoted copy of the topic {@code sourceId}, or one that is still mirrored. */
-  Topic createMirroredTopic(String name, UUID sourceId, boolean promoted) {
-    return callOnNodeThread(
-        () -> {
-          Topic topic = addTopic(new NewTopic(name, 1));
-          List<Integer> importingIds = promoted ? List.of() : List.of(topic.partitionIds()[0]);
-          topics.put(
-              name,
-              topic.withImportState(
-                  new TopicImport(
-                      sourceId, /* published= */ true, importingIds, /* mirrored= */ true)));
-          publishView();
-          return topics.get(name);
-        });
   }
 
   /** Creates a topic that the view lacks until the next refresh. */

@@ -6,10 +6,7 @@ import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.Topic;
 import java.io.IOException;
 import java.util.List;
-import java.util.UUID;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
-import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
@@ -95,52 +92,6 @@ final class RecreatedTopicTest {
 
     assertThat(response.responses()).isEmpty();
     assertThat(response.errorCode()).isEqualTo(Errors.FETCH_SESSION_ID_NOT_FOUND.code());
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void positionInPredecessorOfMirroredTopicIsOutOfRangeOnceExceptForKafkajs(boolean isKafkajs)
-      throws IOException {
-    client.call(new ApiVersionsRequestData(), isKafkajs ? 2 : 3, ApiVersionsResponseData.class);
-    client.appendBatch("auth", 0, TestBatches.createBatch(10));
-    assertThat(fetchError(predecessor, 0)).isEqualTo(Errors.NONE);
-    Topic successor = cluster.createMirroredTopic("auth", new UUID(1, 1), /* promoted= */ false);
-    client.appendBatch("auth", 0, TestBatches.createBatch(10));
-    client.appendBatch("auth", 0, TestBatches.createBatch(10));
-
-    assertThat(fetchError(successor, 1)).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
-    assertThat(fetchError(successor, 1))
-        .isEqualTo(isKafkajs ? Errors.OFFSET_OUT_OF_RANGE : Errors.NONE);
-    assertThat(fetchError(successor, 0)).isEqualTo(Errors.NONE);
-    assertThat(fetchError(successor, 1)).isEqualTo(Errors.NONE);
-  }
-
-  @Test
-  void positionStaysValidInAnotherCopyOfTheSameSourceAndInAnUnmirroredTopic() throws IOException {
-    client.call(new ApiVersionsRequestData(), 3, ApiVersionsResponseData.class);
-    var sourceId = new UUID(1, 1);
-    assertPositionResult(
-        cluster.createMirroredTopic("auth", sourceId, /* promoted= */ false), Errors.NONE);
-    assertPositionResult(
-        cluster.createMirroredTopic("auth", sourceId, /* promoted= */ true), Errors.NONE);
-    // A promoted copy can have had other records than its source.
-    assertPositionResult(
-        cluster.createMirroredTopic("auth", sourceId, /* promoted= */ false),
-        Errors.OFFSET_OUT_OF_RANGE);
-    assertThat(fetchError(predecessor, 1)).isEqualTo(Errors.NONE);
-    assertPositionResult(cluster.createTopic("auth", 1), Errors.NONE);
-  }
-
-  private void assertPositionResult(Topic topic, Errors expectedError) throws IOException {
-    client.appendBatch("auth", 0, TestBatches.createBatch(10));
-    client.appendBatch("auth", 0, TestBatches.createBatch(10));
-    assertThat(fetchError(topic, 1)).isEqualTo(expectedError);
-  }
-
-  private Errors fetchError(Topic topic, long offset) throws IOException {
-    var response =
-        client.call(TestRequests.createFetch(topic, offset, 0), 11, FetchResponseData.class);
-    return Errors.forCode(response.responses().getFirst().partitions().getFirst().errorCode());
   }
 
   private short commitOffset(long offset) throws IOException {

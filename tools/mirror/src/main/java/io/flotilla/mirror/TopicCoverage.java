@@ -1,6 +1,7 @@
 package io.flotilla.mirror;
 
 import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.TopicImport;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -18,20 +19,23 @@ public final class TopicCoverage {
    */
   public static void checkAllTopicsAreMirrored(SourceCluster source, List<Topic> targetTopics)
       throws InterruptedException {
-    Set<String> missingNames;
+    SourceView view;
     try (SourceConnection connection = source.openConnection()) {
-      SourceView view = source.readView(connection, Set.of());
+      view = source.readView(connection, Set.of());
       if (!view.isComplete()) {
         throw new IOException(view.getIncompletenessCause());
       }
-      missingNames = view.getTopicNames();
     } catch (IOException e) {
       throw new MirrorException(
           "cannot list the topics of the source, so nothing was promoted: " + e.getMessage(), e);
     }
-    targetTopics.stream()
-        .filter(topic -> topic.isMirrored() || topic.isPromoted())
-        .forEach(topic -> missingNames.remove(topic.name()));
+    Set<String> missingNames = view.getTopicNames();
+    for (Topic topic : targetTopics) {
+      TopicImport state = topic.importState();
+      if (state != null && state.mirrored() && view.hasOnlyTopic(topic.name(), state.importId())) {
+        missingNames.remove(topic.name());
+      }
+    }
     if (!missingNames.isEmpty()) {
       throw new MirrorException(
           "the source has topics that are not mirrored, so nothing was promoted: topic_count=%d first_topics=%s. Run 'flotilla mirror --once' first, or name the topics to promote with --topic"

@@ -18,7 +18,6 @@ public final class ClientProfile {
   private static final int FIRST_PRODUCE_VERSION_WITH_HINT = 10;
   private static final int KAFKAJS_API_VERSIONS_VERSION = 2;
   private static final int KAFKAJS_METADATA_VERSION = 6;
-  private static final int KAFKAJS_FETCH_VERSION = 11;
   private static final int SARAMA_METADATA_VERSION = 5;
 
   private enum Software {
@@ -83,11 +82,6 @@ public final class ClientProfile {
           case LIST_OFFSETS -> version >= 2 && version <= 3;
           default -> false;
         };
-  }
-
-  /** kafkajs handles only the first error of a Fetch response, and sends no other version. */
-  public boolean dropsLaterFetchErrors(Request request) {
-    return software == Software.POSSIBLY_KAFKAJS && request.version() == KAFKAJS_FETCH_VERSION;
   }
 
   /** Some releases of Sarama send Metadata 6, and these requests in much older versions. */

@@ -1,7 +1,6 @@
 package io.flotilla.kafka.fetch;
 
 import io.flotilla.common.log.ClusterView;
-import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.PollMemory;
 import io.flotilla.common.log.Topic;
@@ -51,7 +50,6 @@ public final class FetchHandler implements ApiHandler {
   private final Semaphore sessionPartitionPermits;
   private final Semaphore waitingPartitionPermits;
   private final FetchState state;
-  private final ServedPositions servedPositions = new ServedPositions();
 
   public FetchHandler(
       Backend backend,
@@ -177,15 +175,8 @@ public final class FetchHandler implements ApiHandler {
               fetchTopic, position.partition(), Errors.TOPIC_AUTHORIZATION_FAILED);
         } else if (topic == null || partitionId == TopicLookup.NO_PARTITION) {
           response.addMissingPartition(fetchTopic, position.partition(), missingPartitionError);
-        } else if (servedPositions.tryInvalidatePosition(
-            topic,
-            position.partition(),
-            position.fetchOffset(),
-            request.client().profile.dropsLaterFetchErrors(request))) {
-          response.addMissingPartition(
-              fetchTopic, position.partition(), Errors.OFFSET_OUT_OF_RANGE);
         } else {
-          session.setPosition(topic, partitionId, position, usesTopicIds(request));
+          session.setPosition(topic, partitionId, position);
         }
       }
     }
@@ -300,11 +291,7 @@ public final class FetchHandler implements ApiHandler {
       List<LogReader.PartitionData> results) {
     ClusterView view = backend.getView();
     for (LogReader.PartitionData result : results) {
-      FetchSession.Partition partition = session.getPartition(result.partitionId());
-      response.addResult(partition, result, view);
-      if (result.error() == LogError.NONE) {
-        servedPositions.recordResult(partition, result.endOffset());
-      }
+      response.addResult(session.getPartition(result.partitionId()), result, view);
     }
 
     state.finishPoll(response.getBatchBytes(), () -> getRoundTripNanos(request));

@@ -36,7 +36,7 @@ final class FetchSession {
   private static final int UNBUDGETED_PARTITION_COUNT = 64;
 
   /** A partition as the client names it, and the offset at which it joined the session. */
-  record Partition(Topic topic, int index, long initialOffset, boolean knownByNameOnly) {}
+  record Partition(Topic topic, int index, long initialOffset) {}
 
   private record Position(int partitionId, long offset, int maxBytes, int expectedLeaderEpoch) {}
 
@@ -109,16 +109,10 @@ final class FetchSession {
     return waitPermitCount > 0;
   }
 
-  void setPosition(
-      Topic topic, int partitionId, FetchRequestData.FetchPartition position, boolean hasTopicId) {
+  void setPosition(Topic topic, int partitionId, FetchRequestData.FetchPartition position) {
     if (!partitionsById.containsKey(partitionId)) {
       partitionsById.put(
-          partitionId,
-          new Partition(
-              topic,
-              position.partition(),
-              position.fetchOffset(),
-              !hasTopicId && position.currentLeaderEpoch() < 0));
+          partitionId, new Partition(topic, position.partition(), position.fetchOffset()));
     }
     changedPositions.add(
         new Position(
