@@ -170,6 +170,7 @@ def test_snapshots_of_all_voters_beside_catalog(cluster):
     cluster.start_nodes(list(disks))
     if poll_until(lambda: "lost committed entries" in str(cluster.list_problems()), 15):
         cluster.recover_group(2)
+        cluster.run_command("partition resume --all")
     later = wire.append_values(cluster, partition, [b"after-rollback"])
     check_condition(lost and later, "An append failed")
     check_equal(f"reused_offsets={sorted(lost.keys() & later.keys())}", "reused_offsets=[]")
