@@ -123,6 +123,18 @@ def test_delete_records(cluster):
     check_held_request(cluster, DELETE_RECORDS, start_driver, "", [UNLIMITED_RETENTION])
 
 
+def test_kafkajs_deletes_records_on_idle_connection(cluster):
+    """The driver waits between its Metadata request and DeleteRecords."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    deleter = start_kafkajs("kafkajs_record_deleter.js", cluster.get_bootstrap())
+    deleter.write_line("wait")
+    deleter.read_line()
+    time.sleep(IDLE_SECONDS)
+    deleter.write_line()
+    check_equal(deleter.read_line(), "ok")
+
+
 @mark_ci
 def test_idle_clients_change_what_others_have_changed(cluster):
     """No call fails for a change since the previous response on its connection."""

@@ -17,6 +17,9 @@ DeleteRecords for the end offset has no subject, and is refused from 1.5 s after
 | Wait a second for the proxy to close | It fails open, and delays each change |
 | Date the requests of all clients | See below |
 
+**A regression.** At first that last rule covered kafkajs too. With several connections, it requests Metadata on one and sends DeleteRecords on another, and a model-made test saw 10 of 18 such calls fail without a proxy.
+The rule now covers only the Java client (`held_admin_requests.kafkajs_deletes_records_on_idle_connection`).
+
 **What stays open.** Take a client that does not repeat a failed call, and whose connection is new or has been idle while another client changed the topic. Its live request and a held one give the node the same bytes at the same times.
 A refusal would fail plain use without any proxy, such as a deletion by librdkafka of a topic that `flotilla` has just created. So librdkafka, Sarama and kafka-python keep only the probe. So do commits and deletions of consumer offsets,
 whose subjects the catalog does not track; no fix was tried for those.

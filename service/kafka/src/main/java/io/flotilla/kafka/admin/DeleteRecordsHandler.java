@@ -80,7 +80,7 @@ public final class DeleteRecordsHandler implements ApiHandler {
       request.sendResponse(response);
     } else {
       RequestSender sender = request.createChangeSender(body.timeoutMs());
-      if (request.client().profile.toleratesBackdating()
+      if (request.client().profile.repeatsAdminRequests()
           && sender.getQueuedNanos() >= RequestSender.MIN_TIMEOUT_NANOS
           && deletions.stream().anyMatch(deletion -> deletion.offset == END_OFFSET)) {
         // The client can have given up before the latest appends.

@@ -44,7 +44,12 @@ public final class ClientProfile {
    * Other clients would fail after an idle time in which another one has changed the subject.
    */
   public boolean toleratesBackdating() {
-    return software == Software.JAVA || hasSentKafkajsMetadata;
+    return repeatsAdminRequests() || hasSentKafkajsMetadata;
+  }
+
+  /** kafkajs fails DeleteRecords at a disconnection, and can send it on an idle connection. */
+  public boolean repeatsAdminRequests() {
+    return software == Software.JAVA;
   }
 
   /** {@code softwareName} is empty if {@code version} has none or is not served. */
