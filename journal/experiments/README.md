@@ -22,6 +22,7 @@ Measurements, tuning attempts, test campaigns and reviews.
 - [Moving hundreds of partitions under load](mass-move.md)
 - [What a planned operation costs stock producers](migration-of-stock-producers.md)
 - [Why librdkafka stalled for 4 s in a growth](librdkafka-under-slow-commits.md)
+- [What `VolatileCommit`, the poll budget and the producer scan cost](cost-of-commit-marker-and-poll-budget.md)
 - [The long tail of simulated faults](open-faults.md)
 - [The promises of 0.4, checked from outside](promises-of-0.4.md)
 - [The full suite before release 0.4](full-suite-of-0.4.md)
