@@ -127,6 +127,10 @@ That work repays slowly. A compilation takes about 6 ms, a connection cost 0.76 
 the client loops and the node thread used 12.0 and 11.9 CPU-s per 5 s against 10.3 and 9.7, with an idle C2. The probable cause is that a profile counts as mature from a fifth of `Tier4InvocationThreshold`,
 so C2 ignored the trained ones. `-XX:ProfileMaturityPercentage=2` seemed to remove the cost, and with it the gain; those runs were disturbed.
 
+**Result.** 0235b6f8 and dce91844 ran alternately on a busy machine, with the former's generator: SIGKILL of a leader with 5,000 TLS clients and 8,000 appends/s, and a successor on 3 CPUs.
+C2 used 2.3, 2.1 and 1.8 CPU-s in 5 s before, and 1.7, 1.6 and 1.2 after. The longest stalls were 4.3, 3.3 and 2.5 s before, and 3.6, 3.7 and 1.6 s after, which is no reliable gain. All runs passed `verify`.
+The old version's C2 figure omits threads that had exited; with all of them it was about 4 s.
+
 **Cost of the later notification.** Two nodes ran at the same time on the same CPUs, with 1,000 clients and 5,000 appends/s each, since alternating runs differed more than the flags.
 In the first 30 s the client loops and the node thread used 14.1 CPU-s against 13.1, and in the next 40 s 17.5 against 17.5. On real machines the steady leaders used as much as before.
 

@@ -8,7 +8,7 @@ on 4 others. The node gets SIGKILL, and starts 3 s later. That stalled for 21 to
 
 ## Causes
 
-The guess was wrong: the node accepted 5,019 connections for 5,000 clients in a run with a stall of 27 s. Timeouts were a consequence.
+The guess was wrong: the node accepted 5,019 connections for 5,000 clients in a run with a stall of 27 s. Timeouts were a consequence, and added a quarter in the worst run.
 
 **1. The compiler's queue is quadratic.** 60% of the handshake loops' samples were in the interpreter, and a connection cost about 6 ms. The C1 thread used 13 to 22 CPU-s,
 and 85% of its samples were in `CompilationPolicy::select_task`, which scans the whole queue for each method. The [eager compilation](jvm-warm-up.md) queues about 11,000 methods at once,
@@ -35,6 +35,28 @@ A queued handshake no longer times out, because its client would only connect ag
 
 **4. The client library repeated refused connections for each producer,** 14,000 times per second and generator on the fleet. One attempt per node and 50 ms now stands for all producers of a client.
 That relieves the network and the starting node's kernel, and does not affect stock clients.
+
+## Result
+
+0235b6f8 and dce91844 ran alternately, both with the load generator of 0235b6f8, so the client's change is not included. The machine's load average fell from 130 to 28 meanwhile, which favors the later runs.
+
+| | Longest stall, s, with the 3 s of downtime | Overflows of the accept queue | C1, CPU-s in 24 s |
+| --- | --- | --- | --- |
+| Before | 36.0, 15.4, 18.2 | 8,660, 1,788, 2,183 | 8.4, 9.6, 12.6 |
+| After | 18.7, 10.1, 9.2 | 0, 0, 0 | 3.9, 3.1, 2.6 |
+
+The client's change alone cut the refused connections of a restart from about 1,100 to 50 per second, in runs with 5,000 and 3,000 clients.
+
+## What stands in the way of 12 s
+
+A slice of the fleet ran with only the first version of fix 1 and C2's priority, and still stalled for 33 s. The complete changes had not run on real machines when this was written.
+
+- Its leaders led again 12 s after the start of the phase, of which 5 s passed before their processes started. A leader waits for the start of all its voters.
+- A leader there has 3.4 usable cores, and its steady load takes 2.1 with the network's tunnel. The handshake loops got 0.55 to 0.8 cores, and 5,000 connections need 6 CPU-s or more.
+- The backlog then drained at two to three times the offered rate.
+
+Not built: handshake loops at the normal priority during a node's first 30 s. One local pair gave 22.8 against 24.0 s, but its generator was the limit.
+A first burst of 2,700 methods remains in C1's queue, because the cache's own classes are initialized before `main`. It delays listening by 1 to 2 s.
 
 ## What did not help
 
