@@ -62,6 +62,7 @@ Each entry has the problem, the options with their measurements, and what failed
 - [The default heap fits 50,000 clients](default-heap.md)
 - [Any node forwards, and kafkajs sees one leader](forwarding.md)
 - [Clients migrate gradually after a planned change of the leader](gradual-migration.md)
+- [Producers use their open connections after a failover](proxies-after-a-failover.md)
 - [The clients of a move migrate over up to 60 s](period-of-a-migration.md)
 - [A batch is stored only when it is known to be new](identity-of-a-batch.md)
 - [Bounding the memory of client connections](kafka-memory-bounds.md)

@@ -20,7 +20,7 @@ after 5 minutes by default, so a retirement would take that long, and the race w
 
 ## Decision
 
-- Only a transfer or a seal starts a migration. A leader that was deposed or paused can hold requests that their clients have repeated elsewhere, so it redirects at once.
+- Only a transfer or a seal starts a migration. A leader that was deposed or paused can hold requests that their clients have repeated elsewhere, so it redirects at once. Since 0.5 it [forwards idempotent appends](proxies-after-a-failover.md).
 - An idempotent librdkafka producer gets the hint in an acknowledgment, per partition. All others get an error with the hint.
 - The steady path has no pipeline. An append goes to the local leader, and only a refusal after a handover is forwarded. So the timeouts of failures are unchanged.
 - After a failed forwarding, or 250 ms without a leader that takes the batch, the connection is redirected.

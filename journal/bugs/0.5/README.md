@@ -98,3 +98,4 @@
 - [A new leader compiled while its clients waited](compiler-before-handshakes.md)
 - [A restarted leader served its clients in the interpreter](restarted-leader-in-interpreter.md)
 - [Idle connections outlived a replacement](idle-connections-at-switch-off.md)
+- [A failover waited for the handshakes of all clients](failover-waited-for-handshakes.md)

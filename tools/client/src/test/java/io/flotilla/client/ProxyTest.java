@@ -60,14 +60,14 @@ final class ProxyTest extends ClientFixture {
   }
 
   @Test
-  void appendsThroughPreviousLeaderWhileItConnectsAfterHint() {
+  void appendsThroughPreviousLeaderWhileItConnectsAfterHint() throws Exception {
     moveWithForwarding();
     var released = new CompletableFuture<Boolean>();
     var accepted = new CompletableFuture<Boolean>();
     cluster.nodes.get(SUCCESSOR_ID).responseListener = delayClusterQuery(accepted, released);
     cluster.hintingInAcknowledgments = true;
     assertAppendedThrough(0, 0);
-    accepted.join();
+    accepted.get();
     assertAppendedThrough(0, 1);
 
     released.complete(true);
@@ -134,7 +134,7 @@ final class ProxyTest extends ClientFixture {
   }
 
   @Test
-  void leavesUnestablishedConnectionToFormerLeaderThatAnswersOthers() {
+  void leavesUnestablishedConnectionToFormerLeaderThatAnswersOthers() throws Exception {
     Producer connected = producer;
     producer = client.createProducer();
     var _ = appendValue(1, "connects").join();
@@ -142,7 +142,7 @@ final class ProxyTest extends ClientFixture {
     var accepted = new CompletableFuture<Boolean>();
     cluster.nodes.getFirst().responseListener = delayClusterQuery(accepted, released);
     CompletableFuture<AppendResult> result = appendValue(0, "value");
-    accepted.join();
+    accepted.get();
     cluster.moveLeader(0, SUCCESSOR_ID);
     var _ = connected.append(partitions.getFirst(), new byte[1]).join();
 
