@@ -62,7 +62,7 @@ The builds alternated, and all runs verified. Other work kept the load average a
 
 - librdkafka's client is unchanged, but most of its gain here comes from the other clients, which no longer fill the handshake queue. It misses the goal of 1 s by its timer.
 - The first version alone, with a frozen leader, 3,000 producers and one run each: 2,072 ms before, and 457 ms after.
-- On 29 servers with 5,000 clients of the library, one run each: the loss of a zone stalled appends for 7,050 ms before, and for 477 ms with the first version.
+- [Separate machines](../experiments/where-the-time-goes.md#after-the-changes) have the figures for 5,000 clients of the library, and for as many Java producers.
 - A run with 1,000 Java producers on 4 CPUs measured only the generator. Thousands of readers beside the producers were not measured, so the first quarter of the period rests on the handshake's cost alone.
 - Of two secure seasons with 1,500 clients on this machine, one had a longest stall of 92 ms. The other, while a build ran on the same CPUs at a load average of about 90, had 22 s. Its logs were not kept, and the cause is not known.
 

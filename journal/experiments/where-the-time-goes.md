@@ -80,3 +80,63 @@ I guessed that the tail readers' Fetches were half of a leader's work, since a l
 | 50 | 5 | 1,397 | 1.60 | 8.0 | 16.1 | 111 | 46 |
 
 The p99 follows the steal of each window more than the variant. A longer tick frees 0.15 cores for 1 ms of the median, and slower readers free 0.05 for 20 ms of theirs. Neither was worth its cost.
+
+### Copies
+
+In a shrink, a receiving leader's node thread needs 100 ms more per second, of which 55 go to `SegmentDownload.sendRequest`, and its commit takes twice as long. The pacer's requests get smaller instead of fewer when it backs off,
+so that cost hardly falls with the rate. Larger chunks were not tried, because the small ones protect slow links.
+
+## After the changes
+
+The build was 429b2238, on other machines. All 148,253,850 appends were acknowledged and verified. [The manual](../../docs/performance.md#scale) has the latencies of each phase.
+**The hosts were quieter,** with 0.22 cores of steal on a steady leader instead of 0.46, and the network alone had a p50 of 3.2 ms and a p99 of 20 ms. So the limit is 7.5 ms, the median of 15 ms is twice that,
+and the two runs are no fair pair. The generators have the new client too. Eight leaderships left starved machines.
+
+| Phase | Worst 10 s p99: before, after, ms | After, without generators with steal | Longest stall: before, after, s | Half, 90% and the last machine had finished after, s |
+| --- | --- | --- | --- | --- |
+| Steady | 371, 553 | 553 | 1.2, 1.6 | |
+| Growth | 713, 664 | 659 | 14.7, 2.5 | Connections 37, 37, 38. Copies 10, 17, 35 |
+| A leader goes silent | 4,620, 717 | 717 | 48.7, 3.0 | Connections 21 |
+| Its replacement | 3,228, 338 | 336 | 24.2, 1.6 | Copy 8 |
+| The catalog's leader retires | 3,260, 387 | 387 | 11.4, 1.5 | Copy 7 |
+| Shrink | 7,274, 893 | 868 | 39.4, 3.8 | Copies 13, 17, 54 |
+| A zone is cut off | 26,083, 733 | 733 | 38.1, 3.4 | Connections 19, 19, 19 |
+| All servers lose power | 35,127, 19,268 | 19,268 | 43.0, 27.4 | Leaders 11, 12, 16. Generators 31, 31, 38 |
+
+| Phase | Machines | Server | Other | Steal | Idle | Queued | Disk busy | Sent, MB/s | fsync, ms | Commit, ms | Busiest threads, ms per second |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Steady | 41 leaders | 0.86 | 1.50 | 0.22 | 1.40 | 1.06 | 34% | 31 | 1.4 | 20 | Client loops 501, node 258, WAL 55 |
+| | The busiest partition's | 1.2 | 1.72 | 0.23 | 0.84 | | | 51 | 2.4 | 283 | Client loops 805, node 248 |
+| Growth | 21 new leaders | 1.22 | 1.31 | 0.17 | 1.30 | 2.20 | 30% | 20 | 1.7 | 14 | Client loops 347, node 342, handshakes 211, C2 152 |
+| Silent leader | 3 successors, two of starved leaders | 1.11 | 1.18 | 0.07 | 1.65 | 1.69 | 30% | 18 | 1.2 | 8 | Client loops 313, node 309, handshakes 291, C2 100 |
+| Shrink | 58 leaders | 0.98 | 1.49 | 0.19 | 1.32 | 1.38 | 34% | 39 | 1.4 | 22 | Client loops 416, node 331, copies 82 |
+| Zone | 16 successors | 1.25 | 1.32 | 0.24 | 1.16 | 2.34 | 34% | 27 | 1.7 | 17 | Client loops 373, node 368, handshakes 283, C2 112 |
+| Power loss | 53 that took clients | 1.55 | 0.87 | 0.28 | 1.11 | 2.00 | 16% | 28 | 2.5 | 116 | C2 428, client loops 311, node 308, C1 138, handshakes 137 |
+
+In the growth, 856 appends above 100 ms had waited for a connection, against 107,000 before. The last copy of the shrink was on a machine with 2.5 cores of steal.
+
+### Alternating runs
+
+Growths of one slice, with 0235b6f8 and a late development build in turn, each with its own generator. **I gave the machines back with the files of only five of the ten generators,** so the figures and the verification, which passed,
+cover half of the load. There was no time for a third run of the old build. The steady figures differ as much as the growth's, so this shows no clear gain.
+
+| | Before | After |
+| --- | --- | --- |
+| Worst 10 s p99: steady; growth, ms | 142; 224 and 324; 156 | 74; 144 and 102; 95 and 56; 92 |
+| Longest stall of the growth, ms | 753, 488 | 439, 258, 189 |
+
+The manual has those with [Java producers](../../docs/performance.md#stock-producers-through-a-killed-leader) and [on one machine](../../docs/performance.md#the-secure-season-with-thousands-of-clients).
+There the servers of 0.5 need 4 to 14% more CPU per append 25 s after their start, and 2 to 8% more two minutes later. The later compilation fits that, but it was not traced.
+
+## What stands in the way
+
+| Goal | Measured | Obstacle |
+| --- | --- | --- |
+| No stall of 500 ms, and never 2 s, in a planned operation | 3.8 s, and 0.93 s without the busiest partition | That partition's leader is at the limit of its tunnel in the steady phase already: it drops packets, retransmits up to 1,400 segments per second, and commits in 283 ms with an fsync of 2.4 ms and a node thread that is a quarter busy. Replication shares the tunnel with the readers that are behind. Not built: delaying those readers while commits are slow, and serving them from followers |
+| A worst p99 of 1.5 times the steady one | 1.3 in the growth, 1.7 in the shrink | The steady p99 is that partition's, so these ratios say little. Of the other leaders' appends, 0.5% took over 100 ms in the steady phase, 1.3% in the growth and 1.7% in the shrink |
+| 1 s after a lost leader or zone | 1.0 and 1.5 s for the appends that met the failure. A killed leader on a slice: 0.47 s | A silent node is detected after 0.3 to 1.2 s, so that a slow one keeps its connections |
+| The same with stock producers | 4.9 to 10.6 s, and 1.5 to 3.3 s on the median generator | 250 Java producers per machine refresh and reconnect together, and the generators were up to 0.75 s late. The stalls of 10 s equal the request timeout, and occurred only with forwarding, on one and on seven generators. They were not traced: a reset that the tunnel dropped would explain them, and so would a request that a proxy never answers |
+| 12 s after a power loss | 27 s | Leaders return after 9 to 16 s. Then [handshakes, the load and C2](restart-under-load.md#what-stands-in-the-way-of-12-s) share three cores |
+| A median of twice the limit | 15.0 ms against 7.5 | Met narrowly. The rest is the run queue, of 1.1 cores per leader |
+
+The 20 s at 1,000 nodes were not examined.
