@@ -83,6 +83,11 @@ def kill_nodes_with_long_wal(cluster, retention_bytes, load_factor=1):
         RecordingProducer(cluster, "large", record_bytes=record_bytes, settings=settings)
         for _ in range(load_factor)
     ]
+    # A checkpoint starts at 32 MiB, so the WAL grows further only while that is slow.
+    delays = [
+        node.inject_delay("manifest", "rename,renameat,renameat2", "delay_enter=3s")
+        for node in cluster.nodes.values()
+    ]
     stop_requested = threading.Event()
     for producer in large_producers:
         start_thread(functools.partial(append_large_records, producer))
@@ -90,6 +95,8 @@ def kill_nodes_with_long_wal(cluster, retention_bytes, load_factor=1):
     check_no_exit(cluster)
     stop_requested.set()
     cluster.kill_nodes([1, 2, 3])
+    for delay in delays:
+        delay.terminate()
     small.stop_load(0)
     return [small, *large_producers]
 
