@@ -125,7 +125,7 @@ cover half of the load. There was no time for a third run of the old build. The 
 | Worst 10 s p99: steady; growth, ms | 142; 224 and 324; 156 | 74; 144 and 102; 95 and 56; 92 |
 | Longest stall of the growth, ms | 753, 488 | 439, 258, 189 |
 
-The manual has those with [Java producers](../../docs/performance.md#stock-producers-through-a-killed-leader) and [on one machine](../../docs/performance.md#the-secure-season-with-thousands-of-clients).
+The manual has those with [a silent leader](../../docs/performance.md#a-silent-leader), with [Java producers](../../docs/performance.md#stock-producers-through-a-killed-leader) and [on one machine](../../docs/performance.md#the-secure-season-with-thousands-of-clients).
 There the servers of 0.5 need 4 to 14% more CPU per append 25 s after their start, and 2 to 8% more two minutes later. The later compilation fits that, but it was not traced.
 
 ## What stands in the way
@@ -134,8 +134,8 @@ There the servers of 0.5 need 4 to 14% more CPU per append 25 s after their star
 | --- | --- | --- |
 | No stall of 500 ms, and never 2 s, in a planned operation | 3.8 s, and 0.93 s without the busiest partition | That partition's leader is at the limit of its tunnel in the steady phase already: it drops packets, retransmits up to 1,400 segments per second, and commits in 283 ms with an fsync of 2.4 ms and a node thread that is a quarter busy. Replication shares the tunnel with the readers that are behind. Not built: delaying those readers while commits are slow, and serving them from followers |
 | A worst p99 of 1.5 times the steady one | 1.3 in the growth, 1.7 in the shrink | The steady p99 is that partition's, so these ratios say little. Of the other leaders' appends, 0.5% took over 100 ms in the steady phase, 1.3% in the growth and 1.7% in the shrink |
-| 1 s after a lost leader or zone | 1.0 and 1.5 s for the appends that met the failure. A killed leader on a slice: 0.47 s | A silent node is detected after 0.3 to 1.2 s, so that a slow one keeps its connections |
-| The same with stock producers | 4.9 to 10.6 s, and 1.5 to 3.3 s on the median generator | 250 Java producers per machine refresh and reconnect together, and the generators were up to 0.75 s late. The stalls of 10 s equal the request timeout, and occurred only with forwarding, on one and on seven generators. They were not traced: a reset that the tunnel dropped would explain them, and so would a request that a proxy never answers |
+| 1 s after a lost leader or zone | 1.0 and 1.5 s for the appends that met the failure. On slices 0.6 to 1.4 s, and 0.47 s after a kill | A silent node is detected after 0.3 to 1.2 s, so that a slow one keeps its connections |
+| The same with stock producers | 4.9 to 10.6 s, and 1.5 to 3.3 s on the median generator | 250 Java producers per machine refresh and reconnect together, and the generators were up to 0.75 s late. The stalls of 10 s equal the request timeout, and occurred only with forwarding, on one and on seven generators. They were not traced. Only appends from the second of the kill had them, and the killed machine dropped 341 to 1,550 packets then in each of the six runs, so lost resets are likelier than a request that a proxy never answers |
 | 12 s after a power loss | 27 s | Leaders return after 9 to 16 s. Then [handshakes, the load and C2](restart-under-load.md#what-stands-in-the-way-of-12-s) share three cores |
 | A median of twice the limit | 15.0 ms against 7.5 | Met narrowly. The rest is the run queue, of 1.1 cores per leader |
 

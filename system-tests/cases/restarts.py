@@ -83,7 +83,7 @@ def kill_nodes_with_long_wal(cluster, retention_bytes, load_factor=1):
         RecordingProducer(cluster, "large", record_bytes=record_bytes, settings=settings)
         for _ in range(load_factor)
     ]
-    # A checkpoint starts at 32 MiB, so the WAL grows further only while that is slow.
+    # A checkpoint starts at 32 MiB or less, so the WAL grows further only while that is slow.
     delays = [
         node.inject_delay("manifest", "rename,renameat,renameat2", "delay_enter=3s")
         for node in cluster.nodes.values()

@@ -99,3 +99,5 @@
 - [A restarted leader served its clients in the interpreter](restarted-leader-in-interpreter.md)
 - [Idle connections outlived a replacement](idle-connections-at-switch-off.md)
 - [A failover waited for the handshakes of all clients](failover-waited-for-handshakes.md)
+- [A node exhausts a heap of 128 MiB after the replay of a long WAL (open)](heap-after-long-wal-replay.md)
+- [Leads after the speed work (not examined)](leads-after-the-speed-work.md)

@@ -1,0 +1,15 @@
+# Leads after the speed work (not examined)
+
+Models that tested or wrote these changes noted the following. None has been shown to repeat.
+
+- One simulator seed of 150 reported "Late request has undone a later one: retentionBytes" on a branch with a changed workload. That seed, 137, passes on the merged code, whose schedule differs.
+- `mirrors.group_moves_to_standby` once consumed 63,706 records too many, on a machine with a load above 100 whose source had elections for 34 s.
+- On such a machine, a secure season and a test with delayed links each stalled for 22 s, and a move of 395 MB in the audit took over 60 s.
+- A node that joins an upgraded cluster drops two reports with an ERROR line, probably because `ChangeId.digest` needs version 5 before the node has raised its own.
+- Other nodes take a planned transfer for a failover. A proxy that stops then redirects at once, which could give librdkafka an error.
+- The client library of 0.4 ignores the hint of an acknowledgment, so a stop may not wait for it.
+- The waits for C1 at the start have a limit of 2 s each, and none in all. A queued TLS handshake has no timeout.
+- A restore of a backup from before a promotion can resume below the promoted offsets, and partitions that are added to a promoted or restored topic get no gap above a deleted predecessor.
+- With two leader kills, a cleaner on full disks once freed nothing for 50 s. A kafka-python member twice had no assignment for 30 s after a deletion and a mirror.
+- `version_vectors.later_changes_after_node_returns` fails, apparently because it counts a recreated topic's records by its end offset. `kafkajs_extension_races.backlog_of_idempotent_calls` loses records on 4 CPUs, probably by the known backlog of over 4 s.
+- Weaker than needed: `MirrorScenarioTest` and `release/promises/checks.py` do not tie the first append to the end offset after a promotion, and no test covers the export when the catalog's leader survives a rollback.
