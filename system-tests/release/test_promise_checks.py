@@ -81,7 +81,6 @@ DEFECTS = [
     ("cleaner", "primary-scan", {"records": KEYED_RECORDS[1:]}),
     ("permissions", "access", {"is_served": True}),
     ("mirror-lag", "copy-end", {"end_offset": 1}),
-    ("mirror-records", "mirror-log", {"end_offset": 3}),
     ("mirror-commits", "mirror-commit", {"offset": 3}),
     ("mirror-appends", "mirror-append", {"offset": 3, "end_offset": 4}),
     ("backup-appends", "backup-append", {"offset": 2, "end_offset": 3}),
@@ -98,6 +97,8 @@ DEFECTS = [
             ("commits", "commit", {"offset": 0}),
             ("commits", "commit", {"offset": NO_OFFSET}),
             ("appends", "append", {"end_offset": 9}),
+            ("appends", "log", {"end_offset": 3}),
+            ("appends", "log", {"end_offset": 3 + MIN_RESTORE_GAP}),
         )
     ),
 ]
@@ -112,6 +113,14 @@ def test_each_defect_breaks_only_its_promise():
         events = create_events()
         events[name] = events[name]._replace(**changes)
         assert list_broken_promises(events.values()) == [promise], (name, changes)
+
+
+def test_copy_without_gap_breaks_its_promise():
+    for source in COPIES:
+        events = create_events()
+        events[f"{source}-log"] = events[f"{source}-log"]._replace(end_offset=2)
+        events[f"{source}-append"] = CopyAppend(source, 0, 2, 3)
+        assert list_broken_promises(events.values()) == [f"{source}-appends"]
 
 
 def test_failed_observation_breaks_its_promise():

@@ -96,9 +96,7 @@ def check_copied_logs(source: str, history: History) -> Results:
     for log in list_source_events(history, CopyLog, source):
         bound, record_count = bounds.get_bound(log.partition, log.bound_time), len(log.offsets)
         description = f"partition={log.partition} {record_count=} end_offset={log.end_offset}"
-        # The end offset of a copy is already above its gap, which grows with the age of a backup.
-        has_other_gap = source == MIRROR and log.end_offset - record_count not in PROMOTION_GAPS
-        if has_other_gap or log.offsets != list(range(record_count)):
+        if log.offsets != list(range(record_count)):
             yield f"not dense: {description}"
         elif log.digests != stored_digests[log.partition][:record_count]:
             yield f"no prefix of the stored log: {description}"
@@ -133,11 +131,14 @@ def check_copied_commits(source: str, history: History) -> Results:
 
 
 def check_copy_appends(source: str, history: History) -> Results:
-    ends = count_copied_records(source, history)
+    """The end offset of a copy is already above its gap, which grows with the age of a backup."""
+    logs = {log.partition: log for log in list_source_events(history, CopyLog, source)}
     for append in list_source_events(history, CopyAppend, source):
-        gap = append.offset - ends[append.partition]
-        is_expected = gap in PROMOTION_GAPS if source == MIRROR else gap >= MIN_RESTORE_GAP
-        yield None if is_expected and append.end_offset == append.offset + 1 else f"{gap=} {append}"
+        end_offset = logs[append.partition].end_offset
+        gap = end_offset - len(logs[append.partition].offsets)
+        has_expected_gap = gap in PROMOTION_GAPS if source == MIRROR else gap >= MIN_RESTORE_GAP
+        is_at_end = (append.offset, append.end_offset) == (end_offset, end_offset + 1)
+        yield None if has_expected_gap and is_at_end else f"{gap=} {end_offset=} {append}"
 
 
 def check_access(history: History) -> Results:

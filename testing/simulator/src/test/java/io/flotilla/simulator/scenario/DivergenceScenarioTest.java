@@ -143,6 +143,32 @@ class DivergenceScenarioTest {
   }
 
   @Test
+  void replicaKeepsAppendsOfGroupThatCatalogHasStopped() throws IOException {
+    // The catalog's leader receives a report of the commits that the snapshots lack.
+    cluster.runFor(ofSeconds(2));
+    intactNode.getMachine().losePower();
+    snapshots.restoreNodes(cluster);
+    cluster.runFor(ofSeconds(10));
+    assertThat(restoredNodes)
+        .allMatch(node -> ScenarioCluster.findReplica(node, GROUP_ID).isClosed());
+
+    AdminResponse.RecoveryPlan plan =
+        cluster.executeAdminRequest(
+            new AdminRequest.RecoverGroup(GROUP_ID, true, true), AdminResponse.RecoveryPlan.class);
+    cluster.executeAdminRequest(
+        new AdminRequest.RecoverGroup(GROUP_ID, true, false, null, null, plan.lostNodes()),
+        AdminResponse.RecoveryPlan.class);
+    cluster.runFor(ofSeconds(10));
+    cluster.executeAdminRequest(
+        new AdminRequest.ResumePartitions(List.of(), true), AdminResponse.RecoveryStatus.class);
+    cluster.startNode(intactNode);
+
+    cluster.runFor(CHECKPOINT_DURATION);
+    cluster.waitForFullReplication();
+    assertProblemLastsUntilRemoval();
+  }
+
+  @Test
   void exportContinuesAfterPowerLosses() throws IOException {
     cluster.isolateNode(intactNode);
     restoreMajority();

@@ -70,7 +70,10 @@ final class MirrorScenarioTest extends ScenarioBase {
     for (int index = 0; index < 3; index++) {
       assertThat(importBatch(index, 100, 0, 100, 200).outcome())
           .isEqualTo(BatchImport.Outcome.CLOSED);
+      ScenarioClient reader = createClient(index);
+      long endOffset = reader.getOffsets(reader.findLeader()).endOffset();
       assertThat(appendBatch(index).baseOffset())
+          .isEqualTo(endOffset)
           .isBetween(100 + MIN_PROMOTION_GAP, 100 + MAX_PROMOTION_GAP);
     }
     assertThat(mirrorTopic(4)).isInstanceOf(BackupResponse.Failure.class);
