@@ -282,7 +282,8 @@ def test_later_changes_after_node_returns(cluster):
     names = [topic["name"] for topic in cluster.require_admin("/v1/topics")["topics"]]
     check_equal(names, ["auth", "recreated"])
     cluster.run_command("append recreated", input_text="third\n")
-    check_equal(cluster.count_records("recreated"), 3)
+    cluster.run_command("acl grant admin read --topic recreated")
+    check_equal(cluster.run_command("read recreated").split(), ["first", "second", "third"])
     topic = cluster.require_admin("/v1/topics/auth")
     log_event(f"{topic=}")
     check_equal(f"retention_ms={topic['retention_ms']}", "retention_ms=86400000")
