@@ -98,6 +98,7 @@
 - [A new leader compiled while its clients waited](compiler-before-handshakes.md)
 - [A restarted leader served its clients in the interpreter](restarted-leader-in-interpreter.md)
 - [Idle connections outlived a replacement](idle-connections-at-switch-off.md)
+- [A command beside a cut-off node failed after one late probe](command-after-one-late-probe.md)
 - [A failover waited for the handshakes of all clients](failover-waited-for-handshakes.md)
 - [A node exhausts a heap of 128 MiB after the replay of a long WAL (open)](heap-after-long-wal-replay.md)
 - [Leads after the speed work (not examined)](leads-after-the-speed-work.md)

@@ -11,5 +11,3 @@ Models that tested or wrote these changes noted the following. None has been sho
 - The waits for C1 at the start have a limit of 2 s each, and none in all. A queued TLS handshake has no timeout.
 - A restore of a backup from before a promotion can resume below the promoted offsets, and partitions that are added to a promoted or restored topic get no gap above a deleted predecessor.
 - With two leader kills, a cleaner on full disks once freed nothing for 50 s. A kafka-python member twice had no assignment for 30 s after a deletion and a mirror.
-- `version_vectors.later_changes_after_node_returns` fails, apparently because it counts a recreated topic's records by its end offset. `kafkajs_extension_races.backlog_of_idempotent_calls` loses records on 4 CPUs, probably by the known backlog of over 4 s.
-- Weaker than needed: `MirrorScenarioTest` and `release/promises/checks.py` do not tie the first append to the end offset after a promotion, and no test covers the export when the catalog's leader survives a rollback.

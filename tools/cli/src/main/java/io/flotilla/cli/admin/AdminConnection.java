@@ -43,8 +43,8 @@ public final class AdminConnection {
   /** The address that answered last is first. */
   private final List<HostAndPort> addresses;
 
-  /** Doubles with each abandoned request, so that nodes that are all slow still get to answer. */
-  private long livenessCheckIntervalMillis;
+  /** Each one doubles the liveness check's interval, so that nodes that are all slow can answer. */
+  private int abandonedAttemptCount;
 
   private final AddressSelector selector = new AddressSelector();
 
@@ -119,7 +119,7 @@ public final class AdminConnection {
       Progress progress)
       throws InterruptedException {
     Deadline deadline = Deadline.createAfter(timeout);
-    livenessCheckIntervalMillis = FIRST_LIVENESS_CHECK_MILLIS;
+    abandonedAttemptCount = 0;
     retryTimer = new RetryTimer();
     while (true) {
       String problem;
@@ -171,6 +171,7 @@ public final class AdminConnection {
         break;
       }
       candidates.remove(address);
+      int earlierAbandonedCount = abandonedAttemptCount;
       AdminResponse response = sendRequest(address, request, responseType);
       if (!(response instanceof Failure failure) || isConclusive(request, failure)) {
         addresses.remove(address);
@@ -180,9 +181,13 @@ public final class AdminConnection {
       if (bestFailure == null || failure.kind() == FailureKind.UNAVAILABLE) {
         bestFailure = failure;
       }
+      if (abandonedAttemptCount > earlierAbandonedCount && deadline.isExpired()) {
+        // No later round follows, and one late probe does not show that this node has failed.
+        candidates.add(address);
+      }
       // A node that is cut off can hold a request for the whole timeout, so a second one is tried.
     } while (!candidates.isEmpty()
-        && (!deadline.isExpired() || candidates.size() == addresses.size() - 1));
+        && (!deadline.isExpired() || candidates.size() >= addresses.size() - 1));
     return bestFailure;
   }
 
@@ -247,12 +252,13 @@ public final class AdminConnection {
     probeOrder.addFirst(address);
     while (true) {
       try {
-        return reply.get(livenessCheckIntervalMillis, TimeUnit.MILLISECONDS);
+        return reply.get(
+            FIRST_LIVENESS_CHECK_MILLIS << abandonedAttemptCount, TimeUnit.MILLISECONDS);
       } catch (ExecutionException e) {
         throw new IOException(e.getMessage(), e);
       } catch (TimeoutException e) {
         if (!selector.selectAddress(probeOrder).equals(address) && !reply.isDone()) {
-          livenessCheckIntervalMillis *= 2;
+          abandonedAttemptCount++;
           throw new IOException("stopped answering", e);
         }
       }

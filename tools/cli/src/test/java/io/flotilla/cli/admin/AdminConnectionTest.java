@@ -128,6 +128,24 @@ class AdminConnectionTest {
   }
 
   @Test
+  void repeatsAbandonedAttemptAtSecondAddressAfterTimeout() throws Exception {
+    HostAndPort cutOffAddress = startNode(() -> new Failure(FailureKind.UNAVAILABLE, "no leader"));
+    var delayedResponse = new CompletableFuture<AdminResponse>();
+    HostAndPort slowAddress =
+        startNode(() -> delayedResponse.completeOnTimeout(SUBMITTED, 2, TimeUnit.SECONDS).join());
+    AdminHttp.checkHealth(cutOffAddress, "/health/live", Duration.ofSeconds(30));
+
+    assertThat(
+            new AdminConnection(List.of(cutOffAddress, slowAddress), Credentials.NONE)
+                .executeUntilTimeout(
+                    new AdminRequest.ReinstateNodes(List.of(1)),
+                    Submitted.class,
+                    Duration.ZERO,
+                    new Progress()))
+        .isEqualTo(SUBMITTED);
+  }
+
+  @Test
   void retriesWhileCatalogIsUnavailable() throws Exception {
     HostAndPort address =
         startNode(
