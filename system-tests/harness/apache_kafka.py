@@ -1,7 +1,9 @@
 """Apache Kafka brokers in the namespace of a case's clients. The first one is the controller."""
 
+import contextlib
 import os
 import shutil
+import signal
 import subprocess
 
 from confluent_kafka import KafkaException
@@ -75,6 +77,12 @@ class ApacheKafka:
             process = self._processes.pop(broker_id)
             process.kill()
             process.wait()
+
+    @contextlib.contextmanager
+    def pause_broker(self, broker_id):
+        self._processes[broker_id].send_signal(signal.SIGSTOP)
+        yield
+        self._processes[broker_id].send_signal(signal.SIGCONT)
 
     def erase_partition(self, broker_id, topic, index):
         """The broker must be stopped. It creates the partition again, with the same topic ID."""
