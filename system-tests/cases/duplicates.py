@@ -326,7 +326,6 @@ def test_retry_of_batch_that_retention_deleted(cluster):
     check_equal(f"pending_count={producer.flush(45)}", "pending_count=0")
 
 
-@mark_expected_failure
 def test_retry_with_further_records(cluster):
     """As Sarama does, a retry has the stored records and a new one. The control has no new one."""
     cluster.initialize(1, 1)
@@ -339,6 +338,22 @@ def test_retry_with_further_records(cluster):
             connection.send_batch("auth", 0, values, producer_id)
             error_codes.append(connection.read_produce_response("auth")[0])
     check_equal(error_codes, [0, 0])
+    check_equal(list(wire.read_values(cluster, 0).values()), [b"other", *values])
+
+
+@mark_expected_failure
+def test_retry_around_other_producer(cluster):
+    """As before, but another producer appends before the retry, except in the control."""
+    cluster.initialize(1, 1)
+    cluster.create_topic("auth")
+    with wire.KafkaConnection(cluster.nodes[1]) as connection:
+        producer_id = connection.allocate_producer_id()
+        connection.send_batch("auth", 0, [b"first"], producer_id)
+        check_condition(connection.read_produce_response("auth") == (0, 0), "The append has failed")
+        if not cluster.is_control:
+            wire.append_values(cluster, 0, [b"other"])
+        connection.send_batch("auth", 0, [b"first", b"second"], producer_id)
+        check_equal(connection.read_produce_response("auth"), (0, 0))
 
 
 @mark_expected_failure

@@ -75,6 +75,7 @@
 - [A static member was fenced after an outage](static-member-fenced-after-outage.md)
 - [The status page misreports (open)](status-page.md)
 - [Kafka Streams stays blocked after a delivery timeout (open)](streams-after-delivery-timeout.md)
+- [Sarama got a permanent error for stored records (partly open)](regrouped-retries-of-sarama.md)
 - [Sarama could not read a partition with a zstd batch](zstd-for-old-fetch-versions.md)
 - [An automatic replacement ignored the heap of its target](replacement-beyond-heap.md)
 - [A promotion gave new appends the offsets of unmirrored records](promotion-reused-offsets.md)

@@ -122,7 +122,8 @@ public final class Node {
             context.getProducerBudget(),
             segmentReads,
             router,
-            host::findReplica);
+            host::findReplica,
+            () -> context.getRuntime().createIoExecutor("retries"));
     membership =
         new MembershipHandler(
             context.getScheduler(), context.getMessenger(), context.getStore(), host);

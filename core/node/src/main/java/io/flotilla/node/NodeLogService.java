@@ -71,6 +71,7 @@ record NodeLogService(
 
   @Override
   public void serveForwardedRequests(RecordParser parser) {
+    appends.setCompressor(parser);
     forwarder.serveRequests(parser);
     cleaner.startCleaning(parser);
   }

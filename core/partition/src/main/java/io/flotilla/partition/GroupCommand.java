@@ -120,6 +120,13 @@ public sealed interface GroupCommand {
   record RestoreProducer(PartitionEpoch ownership, long producerId, ProducerWindow window)
       implements GroupCommand {}
 
+  /** Makes {@code nextSequence} the next one of a producer of which no batch is known. */
+  @Tag(5420)
+  @Since(5)
+  record ResumeProducer(
+      PartitionEpoch ownership, long producerId, int producerEpoch, int nextSequence)
+      implements GroupCommand {}
+
   /**
    * In the destination: stores producer state ahead of the seal. The first base of a move stays.
    */

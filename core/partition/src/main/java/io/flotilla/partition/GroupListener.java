@@ -23,7 +23,8 @@ public interface GroupListener {
 
   /**
    * Replaces {@link #handleAppend} for a batch that is not stored because its first sequence was
-   * used below {@code limitOffset}, by a batch that the producer state no longer has.
+   * used below {@code limitOffset}, by a batch with other sequences or one that the producer state
+   * no longer has.
    */
   default void handleLateRetry(int batchIndex, long limitOffset, OwnedPartition partition) {
     handleAppend(batchIndex, LogError.OUTCOME_UNKNOWN, -1, partition);

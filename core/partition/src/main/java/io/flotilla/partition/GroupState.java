@@ -216,6 +216,7 @@ public final class GroupState {
                       Math.min(allocate.wallClockMillis(), MAX_PRODUCER_ID_TIME_MILLIS));
       case GroupCommand.ExpireProducers expire -> expireProducers(expire);
       case GroupCommand.RestoreProducer restore -> restoreProducer(restore);
+      case GroupCommand.ResumeProducer resume -> resumeProducer(resume);
       case GroupCommand.Prepare prepare -> prepare.bases().forEach(this::storeBase);
       case GroupCommand.DiscardPrepared discard -> {
         for (PartitionEpoch move : discard.moves()) {
@@ -405,6 +406,13 @@ public final class GroupState {
     OwnedPartition partition = findPartition(command.ownership());
     if (partition != null) {
       partition.restoreProducer(command.producerId(), command.window(), clockMillis);
+    }
+  }
+
+  private void resumeProducer(GroupCommand.ResumeProducer command) {
+    OwnedPartition partition = findPartition(command.ownership());
+    if (partition != null) {
+      partition.resumeProducer(command, clockMillis);
     }
   }
 

@@ -533,6 +533,26 @@ public final class OwnedPartition {
     }
   }
 
+  /**
+   * Returns whether the producer has no known batch, and none can be in a gap behind records. A
+   * producer whose batches a recovery has lost is to get an error.
+   */
+  public boolean canResumeProducer(long producerId) {
+    return !needsProducerSearch(producerId)
+        && getProducerWindow(producerId).batches().isEmpty()
+        && listResumeGapOffsets().stream().allMatch(offset -> offset == startOffset);
+  }
+
+  void resumeProducer(GroupCommand.ResumeProducer command, long groupClockMillis) {
+    if (canResumeProducer(command.producerId())) {
+      producers.resumeProducer(
+          command.producerId(),
+          (short) command.producerEpoch(),
+          command.nextSequence(),
+          clockBaseMillis + groupClockMillis);
+    }
+  }
+
   /** Returns the current producer state, for the Prepare of {@code move}. */
   public ProducerBase createProducerBase(PartitionEpoch move) {
     return new ProducerBase(move, endOffset, producers.getAllRows());
@@ -683,10 +703,13 @@ public final class OwnedPartition {
       int row, int sequence, int recordCount, GroupListener listener, int batchIndex) {
     long baseOffset = producers.findBaseOffset(row, sequence, recordCount, endOffset);
     long windowStartOffset = producers.findWindowStartOffset(row, sequence, endOffset);
+    long overlappedOffset = producers.findOverlappedOffset(row, sequence, endOffset);
     if (baseOffset >= 0) {
       listener.handleRetry(batchIndex, resolveProducerOffset(baseOffset), this);
     } else if (windowStartOffset >= 0) {
       listener.handleLateRetry(batchIndex, resolveProducerOffset(windowStartOffset), this);
+    } else if (overlappedOffset >= 0) {
+      listener.handleLateRetry(batchIndex, resolveProducerOffset(overlappedOffset) + 1, this);
     } else {
       listener.handleAppend(batchIndex, LogError.SEQUENCE_CONFLICT, -1, this);
     }

@@ -156,11 +156,23 @@ final class ProducerTable {
    */
   long findWindowStartOffset(int row, int baseSequence, long endOffset) {
     List<ProducerWindow.Batch> batches = readWindow(copyRow(row), endOffset).batches();
+    if (batches.isEmpty()) {
+      return -1;
+    }
     ProducerWindow.Batch oldest = batches.getLast();
     return (oldest.baseSequence() != 0 || batches.size() == ProducerWindow.MAX_BATCH_COUNT)
             && RecordBatches.subtractSequences(baseSequence, oldest.baseSequence()) < 0
         ? oldest.baseOffset()
         : -1;
+  }
+
+  /** Returns the base offset of the retained batch that has the used {@code sequence}, or -1. */
+  long findOverlappedOffset(int row, int sequence, long endOffset) {
+    return readWindow(copyRow(row), endOffset).batches().stream()
+        .filter(batch -> RecordBatches.subtractSequences(sequence, batch.baseSequence()) >= 0)
+        .mapToLong(ProducerWindow.Batch::baseOffset)
+        .findFirst()
+        .orElse(-1);
   }
 
   /** Returns the batches of the producer's row, or else of its entry. */
@@ -211,6 +223,19 @@ final class ProducerTable {
           batch.recordCount(),
           batch.baseOffset(),
           nowMillis);
+    }
+  }
+
+  /** Sets the next sequence of a producer without batches, unless the table is full. */
+  void resumeProducer(long producerId, short epoch, int nextSequence, long nowMillis) {
+    if (findRow(producerId) == NO_ROW) {
+      restoreProducer(producerId, ProducerWindow.EMPTY, nowMillis);
+    }
+    int row = findRow(producerId);
+    if (row != NO_ROW) {
+      unshareWords();
+      words[row * ROW_WORDS + SEQUENCE_WORD] =
+          ((long) epoch << 32) | addSequences(nextSequence, -1);
     }
   }
 

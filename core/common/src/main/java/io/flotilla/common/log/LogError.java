@@ -27,7 +27,10 @@ public enum LogError {
   /** Refused: the producer's state has expired. */
   @Tag(4307)
   UNKNOWN_PRODUCER,
-  /** Refused: the first batch of an epoch repeats stored records of the producer's former epoch. */
+  /**
+   * The batch repeats stored records, and has no base offset. It begins an epoch and is refused, or
+   * its records are stored in several ranges of offsets.
+   */
   @Tag(4308)
   POSSIBLE_DUPLICATE,
   /** The offset is outside the log, as confirmed by a quorum. */

@@ -45,6 +45,10 @@ public interface LogService extends PartitionService {
       callback.accept(false);
     }
 
+    default ProducerTraits getProducerTraits() {
+      return ProducerTraits.NONE;
+    }
+
     /** Returns how long the client waits for the outcome before it sends the batch again. */
     default long getTimeoutNanos() {
       return Long.MAX_VALUE;

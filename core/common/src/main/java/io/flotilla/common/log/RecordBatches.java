@@ -156,6 +156,14 @@ public final class RecordBatches {
     INT.set(batch, CRC_POSITION, computeCrc(batch, 0, batch.length));
   }
 
+  /** Gives the whole {@code batch} the producer of {@code source}, and {@code baseSequence}. */
+  public static void copyProducer(byte[] source, byte[] batch, int baseSequence) {
+    LONG.set(batch, PRODUCER_ID_POSITION, getProducerId(source, 0));
+    SHORT.set(batch, PRODUCER_EPOCH_POSITION, getProducerEpoch(source, 0));
+    INT.set(batch, BASE_SEQUENCE_POSITION, baseSequence);
+    INT.set(batch, CRC_POSITION, computeCrc(batch, 0, batch.length));
+  }
+
   /** Also removes the marks of a transaction and of Kafka's cleaner. The codec stays. */
   public static void clearFlagsAndProducer(byte[] batch) {
     SHORT.set(

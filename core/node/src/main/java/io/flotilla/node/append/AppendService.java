@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.RecordCompressor;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.context.NodeMetrics;
 import io.flotilla.node.context.NodeTuning;
@@ -20,6 +22,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,7 @@ public final class AppendService {
   private final Messenger messenger;
   private final ProducerBudget producerBudget;
   private final PartitionRouter router;
+  private final OverlapResolver overlapResolver;
   private final RetryVerifier retryVerifier;
   private final DuplicateFilter duplicateFilter;
   private final Map<ServingGroup, AppendQueue> queues = new HashMap<>();
@@ -53,7 +57,8 @@ public final class AppendService {
       ProducerBudget producerBudget,
       SegmentReads segmentReads,
       PartitionRouter router,
-      PartitionRouter.ReplicaLookup replicas) {
+      PartitionRouter.ReplicaLookup replicas,
+      Supplier<IoExecutor> executorFactory) {
     this.scheduler = scheduler;
     this.steadyClock = steadyClock;
     this.tuning = tuning;
@@ -61,7 +66,8 @@ public final class AppendService {
     this.messenger = messenger;
     this.producerBudget = producerBudget;
     this.router = router;
-    retryVerifier = new RetryVerifier(scheduler, metrics, segmentReads, router);
+    overlapResolver = new OverlapResolver(metrics, executorFactory, this);
+    retryVerifier = new RetryVerifier(scheduler, metrics, segmentReads, router, overlapResolver);
     duplicateFilter = new DuplicateFilter(scheduler, metrics, messenger, segmentReads, this);
     router.addRouteListener(this::releaseAppends);
     ProducerLimiter.serveEndpoint(
@@ -69,6 +75,11 @@ public final class AppendService {
         messenger,
         producerBudget,
         groupId -> findProducerLimiter(replicas.findReplica(groupId)));
+  }
+
+  /** Until this call, a retry that only overlaps a stored batch has an unknown outcome. */
+  public void setCompressor(RecordCompressor compressor) {
+    overlapResolver.setCompressor(compressor);
   }
 
   /** Creates the queue of a new local replica. */

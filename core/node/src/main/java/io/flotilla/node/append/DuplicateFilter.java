@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.ProducerTraits;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.messaging.Messenger;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The slow path of an append, for the batches that the state in memory cannot identify: those of a
  * producer whose state is only in the log, and the first one of a new epoch, which a client can
- * have renumbered. Such a batch is proposed only when the log has shown that it is new.
+ * have renumbered. Such a batch is proposed only when the log has shown that it is new. A producer
+ * without any batch in the log is resumed at its oldest unacknowledged one.
  */
 final class DuplicateFilter {
   /** A longer check continues after the answer, so that a later attempt finds its result. */
@@ -75,7 +77,7 @@ final class DuplicateFilter {
     if (partition == null) {
       return false;
     }
-    if (!needsCheck(partition, batch)) {
+    if (!needsCheck(partition, batch, callback.getProducerTraits())) {
       return false;
     }
     if (service.getQueue(group).mayApplyFormerEpoch(partitionId, batch)) {
@@ -87,9 +89,9 @@ final class DuplicateFilter {
     return true;
   }
 
-  private boolean needsCheck(OwnedPartition partition, byte[] batch) {
+  private boolean needsCheck(OwnedPartition partition, byte[] batch, ProducerTraits traits) {
     long producerId = RecordBatches.getProducerId(batch, 0);
-    if (partition.needsProducerSearch(producerId)) {
+    if (partition.needsProducerSearch(producerId) || needsResumption(partition, batch, traits)) {
       return true;
     }
     if (RecordBatches.getBaseSequence(batch, 0) != 0) {
@@ -101,8 +103,14 @@ final class DuplicateFilter {
       return false;
     }
     ProducerWindow window = partition.getProducerWindow(producerId);
-    return beginsEpoch(batch, Math.max(0, window.getEpoch()))
+    return (!traits.atLeastOnce() && beginsEpoch(batch, Math.max(0, window.getEpoch())))
         || (checksRetries && window.hasUsedSequence(ProducerWindow.Batch.readHeader(batch, 0)));
+  }
+
+  private boolean needsResumption(OwnedPartition partition, byte[] batch, ProducerTraits traits) {
+    return traits.oldestUnacknowledged()
+        && messenger.getFormatVersion() >= ProducerTraits.FORMAT_VERSION
+        && partition.canResumeProducer(RecordBatches.getProducerId(batch, 0));
   }
 
   private static boolean beginsEpoch(byte[] batch, int formerEpoch) {
@@ -147,6 +155,7 @@ final class DuplicateFilter {
     private final LogScanner log;
     private final byte[] batch;
     private final Key key;
+    private final ProducerTraits traits;
     private LogService.AppendCallback callback;
 
     Check(
@@ -158,6 +167,7 @@ final class DuplicateFilter {
       this.partition = partition;
       this.batch = batch;
       this.callback = callback;
+      traits = callback.getProducerTraits();
       log = new LogScanner(scheduler, segmentReads, group, partition);
       key = new Key(partition.getPartitionId(), RecordBatches.getProducerId(batch, 0));
       checkedProducers.add(key);
@@ -205,21 +215,27 @@ final class DuplicateFilter {
 
     /** No batch of the producer is stored before the command, so {@code window} stays current. */
     private void restoreProducer(ProducerWindow window) {
-      if (!partition.keepsExpiredProducers()) {
+      if (partition.keepsExpiredProducers()) {
+        addProducerRow(
+            new GroupCommand.RestoreProducer(partition.getOwnership(), key.producerId, window),
+            () -> checkBatch(window));
+      } else {
         checkBatch(window);
-      } else if (!group.getReplica().hasDiskSpace()
+      }
+    }
+
+    private void addProducerRow(GroupCommand command, Runnable onApplied) {
+      if (!group.getReplica().hasDiskSpace()
           || !service.getQueue(group).getProducerLimiter().admitProducer(key.partitionId)) {
         failAppend(LogError.UNAVAILABLE);
       } else {
-        var command =
-            new GroupCommand.RestoreProducer(partition.getOwnership(), key.producerId, window);
         group
             .getReplica()
             .propose(
                 command.encode(),
                 applied -> {
                   if (applied) {
-                    checkBatch(window);
+                    onApplied.run();
                   } else {
                     failAppend(LogError.UNAVAILABLE);
                   }
@@ -228,13 +244,21 @@ final class DuplicateFilter {
     }
 
     private void checkBatch(ProducerWindow window) {
-      if (beginsEpoch(batch, window.getEpoch())) {
+      if (!traits.atLeastOnce() && beginsEpoch(batch, window.getEpoch())) {
         compareBatches(window.batches().iterator());
       } else if (window.hasUsedSequence(ProducerWindow.Batch.readHeader(batch, 0))) {
         checkedProducers.remove(key);
         long limitOffset = window.batches().getFirst().baseOffset() + 1;
         service.verifyRetry(
             new RetriedAppend(key.partitionId, batch, limitOffset, /* late= */ true, callback));
+      } else if (needsResumption(partition, batch, traits)) {
+        addProducerRow(
+            new GroupCommand.ResumeProducer(
+                partition.getOwnership(),
+                key.producerId,
+                RecordBatches.getProducerEpoch(batch, 0),
+                RecordBatches.getBaseSequence(batch, 0)),
+            this::resumeAppend);
       } else {
         resumeAppend();
       }
@@ -264,8 +288,9 @@ final class DuplicateFilter {
         failAppend(LogError.UNAVAILABLE);
       } else if (RecordBatches.haveEqualRecordBytes(batch, stored.batches())) {
         failAppend(LogError.POSSIBLE_DUPLICATE);
-      } else if (RecordBatches.getBaseTimestamp(batch, 0)
-          > RecordBatches.getMaxTimestamp(stored.batches(), 0)) {
+      } else if (traits.fixedBatches()
+          || RecordBatches.getBaseTimestamp(batch, 0)
+              > RecordBatches.getMaxTimestamp(stored.batches(), 0)) {
         onDistinct.run();
       } else {
         callback.detectOverlap(

@@ -11,6 +11,7 @@ import io.flotilla.node.data.SegmentReads;
 import io.flotilla.node.data.ServingGroup;
 import io.flotilla.partition.HistoryRange;
 import io.flotilla.partition.OwnedPartition;
+import io.flotilla.partition.ProducerWindow;
 import io.flotilla.storage.segment.ReadResult;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Acknowledges a retry only if the stored batch has the same records, because some clients reuse
- * sequences for other records. The stored batch is committed, so reading it needs no quorum.
+ * sequences for other records. For the other clients, the sequences decide once that batch is
+ * deleted. The stored batch is committed, so reading it needs no quorum.
  */
 final class RetryVerifier {
   /** Per queue. Each read holds up to 1 MiB. */
@@ -48,6 +50,7 @@ final class RetryVerifier {
   private final NodeMetrics metrics;
   private final SegmentReads segmentReads;
   private final PartitionRouter router;
+  private final OverlapResolver overlapResolver;
   private final ReadQueue localReads = new ReadQueue();
 
   /** Separate, so that an unreachable holder of history delays no other retry. */
@@ -90,15 +93,11 @@ final class RetryVerifier {
     private void readStoredBatch(RetriedAppend retry) {
       ServingGroup group = router.findServingGroup(retry.partitionId());
       OwnedPartition partition = findPartition(retry);
-      if (group == null
-          || partition == null
-          || retry.baseOffset() - (retry.late() ? 1 : 0) >= partition.getEndOffset()) {
+      long maxOffset = retry.baseOffset() - (retry.late() ? 1 : 0);
+      if (group == null || partition == null || maxOffset >= partition.getEndOffset()) {
         failRetry(retry, LogError.OUTCOME_UNKNOWN);
-      } else if (retry.baseOffset() < partition.getOriginalStartOffset()) {
-        // Retention or the cleaner has removed the batch, so the records cannot be compared. A
-        // refusal would make
-        // correct clients store it again.
-        failRetry(retry, LogError.OUTCOME_UNKNOWN, partition.getStartOffset());
+      } else if (maxOffset < partition.getOriginalStartOffset()) {
+        answerWithoutOriginal(retry, partition);
       } else if (retry.late()) {
         runningCount++;
         searchLog(retry, group, partition);
@@ -142,9 +141,9 @@ final class RetryVerifier {
         finishRead(retry, partition, stored, LogError.OUTCOME_UNKNOWN);
       } else if (RecordBatches.haveEqualContents(retry.batch(), stored.batches())) {
         finishRead(retry, partition, stored, LogError.NONE);
-      } else if (RecordBatches.getBaseSequence(retry.batch(), 0)
-          != RecordBatches.getBaseSequence(stored.batches(), 0)) {
-        finishRead(retry, partition, stored, LogError.SEQUENCE_CONFLICT);
+      } else if (!haveEqualSequences(retry.batch(), stored.batches())) {
+        overlapResolver.resolveOverlap(
+            retry, stored.batches(), partition.getStartOffset(), this::releaseRead);
       } else {
         retry
             .callback()
@@ -167,13 +166,22 @@ final class RetryVerifier {
       } else {
         failRetry(retry, error);
       }
+      releaseRead();
+    }
+
+    private void releaseRead() {
       runningCount--;
       startReads();
     }
   }
 
   RetryVerifier(
-      Scheduler scheduler, NodeMetrics metrics, SegmentReads segmentReads, PartitionRouter router) {
+      Scheduler scheduler,
+      NodeMetrics metrics,
+      SegmentReads segmentReads,
+      PartitionRouter router,
+      OverlapResolver overlapResolver) {
+    this.overlapResolver = overlapResolver;
     this.scheduler = scheduler;
     this.metrics = metrics;
     this.segmentReads = segmentReads;
@@ -187,6 +195,29 @@ final class RetryVerifier {
         !history.isEmpty()
             && retry.baseOffset() < history.getLast().segments().getLast().endOffset();
     (retry.late() ? searches : remote ? remoteReads : localReads).addRetry(retry);
+  }
+
+  private static boolean haveEqualSequences(byte[] first, byte[] second) {
+    return RecordBatches.getBaseSequence(first, 0) == RecordBatches.getBaseSequence(second, 0)
+        && RecordBatches.getRecordCount(first, 0) == RecordBatches.getRecordCount(second, 0);
+  }
+
+  /**
+   * Retention or the cleaner has removed the batch, so the records cannot be compared. A refusal
+   * would make correct clients store it again.
+   */
+  private void answerWithoutOriginal(RetriedAppend retry, OwnedPartition partition) {
+    var header = ProducerWindow.Batch.readHeader(retry.batch(), 0);
+    var original =
+        new ProducerWindow.Batch(
+            header.epoch(), header.baseSequence(), header.recordCount(), retry.baseOffset());
+    long producerId = RecordBatches.getProducerId(retry.batch(), 0);
+    if (retry.callback().getProducerTraits().uniqueSequences()
+        && partition.getProducerWindow(producerId).batches().contains(original)) {
+      acknowledgeRetry(retry, partition, retry.baseOffset());
+    } else {
+      failRetry(retry, LogError.OUTCOME_UNKNOWN, partition.getStartOffset());
+    }
   }
 
   private void recordSearchResult(BatchKey key, ReadResult stored) {

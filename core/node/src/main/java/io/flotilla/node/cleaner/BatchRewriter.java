@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Streams the kept records of one batch into new batches. Each begins and ends with a record,
  * because old consumers fail or stall on a response without one at their position.
  */
-final class BatchRewriter {
+public final class BatchRewriter {
   /** Limits the result as a multiple of the original, whose producer can compress better. */
   private static final int MAX_GROWTH_FACTOR = 2;
 
@@ -40,7 +40,7 @@ final class BatchRewriter {
    * Returns whole batches with the records of {@code original} at {@code keptIndexes}, or null if
    * they exceed the size limit of a batch or {@link #MAX_GROWTH_FACTOR}.
    */
-  static byte @Nullable [] rewriteBatch(
+  public static byte @Nullable [] rewriteBatch(
       byte[] original, RecordCompressor compressor, BitSet keptIndexes) throws IOException {
     var rewriter = new BatchRewriter(original, compressor, keptIndexes);
     return rewriter.tryAddBatches(0, keptIndexes.length()) ? rewriter.batches.toByteArray() : null;

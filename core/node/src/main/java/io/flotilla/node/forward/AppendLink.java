@@ -169,7 +169,8 @@ final class AppendLink {
               attempt.origin,
               attempt.purpose == AppendAttempt.Purpose.PERMIT_REQUEST,
               attempt.getBatch(),
-              context.getAuthorizingTopologyVersion(attempt)));
+              context.getAuthorizingTopologyVersion(attempt),
+              context.findProducerTraits(attempt)));
     }
     return appends;
   }

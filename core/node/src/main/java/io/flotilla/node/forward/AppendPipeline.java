@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.ProducerTraits;
 import io.flotilla.common.log.RedirectPolicy;
 import io.flotilla.common.log.Route;
 import io.flotilla.node.data.PartitionRouter;
@@ -264,6 +265,11 @@ final class AppendPipeline {
     @Override
     public void detectOverlap(byte[] batch, byte[] storedBatch, Consumer<Boolean> callback) {
       append.callback.detectOverlap(batch, storedBatch, callback);
+    }
+
+    @Override
+    public ProducerTraits getProducerTraits() {
+      return append.callback.getProducerTraits();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.flotilla.node.forward;
 
 import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.ProducerTraits;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.runtime.Lane;
@@ -38,7 +39,8 @@ final class AppendProtocol {
       SwitchFence.@Nullable Origin origin,
       boolean requestsPermit,
       byte[] batch,
-      @Since(5) long authorizingTopologyVersion) {}
+      @Since(5) long authorizingTopologyVersion,
+      @Since(ProducerTraits.FORMAT_VERSION) @Nullable ProducerTraits traits) {}
 
   /**
    * The appends of all connections that one burst has produced.

@@ -1,7 +1,10 @@
 package io.flotilla.node.forward;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.ProducerTraits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -162,6 +165,7 @@ final class AppendServer {
                 predecessor,
                 append.origin(),
                 append.timeoutNanos(),
+                requireNonNullElse(append.traits(), ProducerTraits.NONE),
                 callback);
       }
     }

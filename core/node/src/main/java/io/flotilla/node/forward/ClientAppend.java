@@ -1,6 +1,7 @@
 package io.flotilla.node.forward;
 
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.ProducerTraits;
 import io.flotilla.common.log.RecordBatches;
 import java.util.function.Consumer;
 
@@ -28,6 +29,11 @@ abstract class ClientAppend implements LogService.AppendCallback {
   @Override
   public final void detectOverlap(byte[] batch, byte[] storedBatch, Consumer<Boolean> handler) {
     callback.detectOverlap(batch, storedBatch, handler);
+  }
+
+  @Override
+  public final ProducerTraits getProducerTraits() {
+    return callback.getProducerTraits();
   }
 
   @Override

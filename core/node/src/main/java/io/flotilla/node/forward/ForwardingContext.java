@@ -3,6 +3,7 @@ package io.flotilla.node.forward;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.ProducerTraits;
 import io.flotilla.common.log.RedirectPolicy;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.messaging.Messenger;
@@ -13,6 +14,7 @@ import io.flotilla.node.context.NodeTuning;
 import io.flotilla.node.data.PartitionRouter;
 import io.flotilla.node.read.ReadService;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of a node that forwarding uses. */
 public record ForwardingContext(
@@ -47,6 +49,13 @@ public record ForwardingContext(
     return messenger.getFormatVersion() < RetiredSenders.MIN_FORMAT_VERSION
         ? 0
         : attempt.getAuthorizingTopologyVersion();
+  }
+
+  /** Returns the value for {@link AppendProtocol.Append#traits}. */
+  @Nullable ProducerTraits findProducerTraits(AppendAttempt attempt) {
+    return messenger.getFormatVersion() < ProducerTraits.FORMAT_VERSION
+        ? null
+        : attempt.getProducerTraits();
   }
 
   /** A client's permission is checked again before it gets records, so the present users count. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.ProducerTraits;
 import io.flotilla.common.log.RecordParser;
 import io.flotilla.common.log.Route;
 import io.flotilla.node.data.ServingGroup;
@@ -71,6 +72,7 @@ final class ServerResources {
       @Nullable AppendAttempt predecessor,
       SwitchFence.@Nullable Origin origin,
       long timeoutNanos,
+      ProducerTraits traits,
       LogService.AppendCallback callback) {
     var attempt =
         new AppendAttempt(partitionId, batch, predecessor, origin) {
@@ -91,6 +93,11 @@ final class ServerResources {
           public void detectOverlap(
               byte[] retry, byte[] storedBatch, Consumer<Boolean> resultHandler) {
             requireNonNull(parser).detectOverlap(retry, storedBatch, resultHandler);
+          }
+
+          @Override
+          public ProducerTraits getProducerTraits() {
+            return traits;
           }
 
           @Override

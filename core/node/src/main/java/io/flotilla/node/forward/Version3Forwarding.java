@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.ProducerTraits;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.schema.Tag;
@@ -127,6 +128,7 @@ final class Version3Forwarding {
             latestAttemptsByRun.get(run),
             /* origin= */ null,
             /* timeoutNanos= */ Long.MAX_VALUE,
+            ProducerTraits.NONE,
             callback));
     if (latestAttemptsByRun.size() > MAX_RUN_COUNT) {
       latestAttemptsByRun.pollFirstEntry();
