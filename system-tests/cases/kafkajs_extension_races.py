@@ -43,6 +43,6 @@ def test_backlog_of_idempotent_calls(cluster):
     cluster.create_topic("fees")
     lost_counts = [
         count_lost_records(cluster, f"auth-{count}", [f"auth-{count}:0,1"] * count)
-        for count in (1000, 2000, 5000)
+        for count in (1000, 2000, 5000, 20_000)
     ]
-    check_equal(lost_counts, [0, 0, 0])
+    check_equal(lost_counts, [0, 0, 0, 0])

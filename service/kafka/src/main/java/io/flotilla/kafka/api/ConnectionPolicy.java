@@ -139,6 +139,7 @@ public final class ConnectionPolicy implements RedirectPolicy {
         && !request.client().profile.failsAtRedirect(request, batch)
         && countFence.refusesRequest(
             backend.getView(),
+            batch,
             partitions,
             () -> ClientProfile.isPlainKafkajsBatch(batch) || wasShownSingleLeader(request),
             System.nanoTime());

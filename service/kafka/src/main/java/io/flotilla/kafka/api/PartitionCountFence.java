@@ -1,12 +1,14 @@
 package io.flotilla.kafka.api;
 
 import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Topic;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses the Produce requests of one connection whose client can know too few partitions of a
@@ -27,6 +29,12 @@ final class PartitionCountFence {
   /** After such a pause, no call waits in the client. */
   private static final long MIN_PAUSE_NANOS = Duration.ofMillis(200).toNanos();
 
+  /** The timeout of the lock for which the calls of an idempotent producer wait. */
+  private static final long MAX_BACKLOG_NANOS = Duration.ofMillis(0xffff).toNanos();
+
+  /** A client with thousands of waiting calls can stall for longer than the shorter pause. */
+  private static final long MIN_BACKLOG_PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
+
   private static final int UNKNOWN = -1;
 
   /** The cluster's next partition ID when the client last had the counts. */
@@ -38,6 +46,9 @@ final class PartitionCountFence {
   private boolean refusing;
   private long startNanos;
   private long lastRefusalNanos;
+
+  /** Of the latest refusal, if the producer is idempotent. */
+  private @Nullable RetryDetector retries;
 
   void recordMetadata(ClusterView view, long nowNanos) {
     if (knownIdLimit < view.getNextPartitionId() && !canHaveWaitingCalls(nowNanos)) {
@@ -51,6 +62,7 @@ final class PartitionCountFence {
   /** Other clients than kafkajs have few retries, and are refused once. */
   boolean refusesRequest(
       ClusterView view,
+      byte[] batch,
       Supplier<Stream<TopicPartition>> partitions,
       BooleanSupplier isKafkajs,
       long nowNanos) {
@@ -60,10 +72,13 @@ final class PartitionCountFence {
     if (knownIdLimit < view.getNextPartitionId()
         && partitions.get().anyMatch(partition -> findLastId(view, partition) >= knownIdLimit)) {
       recordMetadata(view, nowNanos);
-      return startRefusal(nowNanos);
+      return startRefusal(batch, nowNanos);
     }
     if (!canHaveWaitingCalls(nowNanos) || !isKafkajs.getAsBoolean()) {
       return false;
+    }
+    if (refusing && retries != null && isIdempotent(batch)) {
+      retries.recordBatch(batch, nowNanos);
     }
     if (refusing && nowNanos - startNanos < MIN_REFUSAL_NANOS) {
       lastRefusalNanos = nowNanos;
@@ -71,20 +86,42 @@ final class PartitionCountFence {
     }
     // Calls leave the client in order, so none behind one with a new partition is outdated.
     if (partitions.get().anyMatch(partition -> isAdded(view, partition))
-        || (refusing && nowNanos - lastRefusalNanos >= MIN_PAUSE_NANOS)) {
+        || (refusing
+            && nowNanos - lastRefusalNanos >= MIN_PAUSE_NANOS
+            && !canHaveBacklog(nowNanos))) {
       waitingIdLimit = UNKNOWN;
       return false;
     }
     lastRefusalNanos = nowNanos;
     return partitions.get().anyMatch(partition -> isExtended(view, partition))
-        && (refusing || startRefusal(nowNanos));
+        && (refusing || startRefusal(batch, nowNanos));
   }
 
   private boolean canHaveWaitingCalls(long nowNanos) {
-    return waitingIdLimit != UNKNOWN && nowNanos - startNanos < MAX_REFUSAL_NANOS;
+    return waitingIdLimit != UNKNOWN
+        && (nowNanos - startNanos < MAX_REFUSAL_NANOS || canHaveBacklog(nowNanos));
   }
 
-  private boolean startRefusal(long nowNanos) {
+  /** A retry follows a refresh, and queues behind all calls that were divided before that. */
+  private boolean canHaveBacklog(long nowNanos) {
+    return refusing
+        && retries != null
+        && nowNanos - startNanos < MAX_BACKLOG_NANOS
+        && nowNanos - lastRefusalNanos < MIN_BACKLOG_PAUSE_NANOS
+        && !retries.hasSeenRetry();
+  }
+
+  private static boolean isIdempotent(byte[] batch) {
+    return batch.length >= RecordBatches.HEADER_BYTES
+        && RecordBatches.getProducerId(batch, 0) != RecordBatches.NO_PRODUCER_ID;
+  }
+
+  private boolean startRefusal(byte[] batch, long nowNanos) {
+    retries = null;
+    if (isIdempotent(batch)) {
+      retries = new RetryDetector();
+      retries.recordBatch(batch, nowNanos);
+    }
     refusing = true;
     startNanos = nowNanos;
     lastRefusalNanos = nowNanos;
