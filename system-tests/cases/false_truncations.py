@@ -5,7 +5,7 @@ import time
 
 from harness.drivers import start_python
 from harness.librdkafka import FAILOVER_SETTINGS, RecordingProducer
-from harness.promise import check_equal, mark_expected_failure
+from harness.promise import check_equal
 from harness.support import check_condition, log_event
 
 PARTITION_COUNT = 400
@@ -13,7 +13,6 @@ PARTITION_COUNT = 400
 RACE_SETTINGS = {"fetch.error.backoff.ms": 0, "topic.metadata.refresh.interval.ms": 100}
 
 
-@mark_expected_failure
 def test_new_epoch_at_same_node(cluster):
     """Partitions move between two groups that one node leads, except in a control."""
     cluster.initialize(1, 2)

@@ -83,7 +83,7 @@
 - [A repeated `restore` reported success for a partition that a recovery had emptied](repeated-restore-after-recovery.md)
 - [Two restores of one backup assigned the same offsets (partly open)](restore-with-skewed-clocks.md)
 - [A recovery could leave a promoted or restored partition read-only for ever](survivor-that-missed-end-of-imports.md)
-- [librdkafka's false truncation repeats (open)](false-truncation-in-librdkafka.md)
+- [librdkafka reported a truncation after a Fetch that crossed its validation](false-truncation-in-librdkafka.md)
 - [`backup --follow` waited for every retired node in turn](backup-waits-for-retired-nodes.md)
 - [The client library still fails valid records under a low message limit (open)](library-under-message-limit.md)
 - [A promotion omitted a new topic, or repeated its source's gap](remaining-gaps-of-promotions.md)

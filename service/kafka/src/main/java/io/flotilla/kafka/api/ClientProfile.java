@@ -120,6 +120,15 @@ public final class ClientProfile {
 
   /** librdkafka infers from an acknowledgment that the producer's earlier batches are stored. */
   public boolean canInferAcknowledgments() {
+    return canBeLibrdkafka();
+  }
+
+  /** See {@link FetchedRanges}. The Java client discards a Fetch that crosses a validation. */
+  public boolean canFetchDuringValidation() {
+    return canBeLibrdkafka();
+  }
+
+  private boolean canBeLibrdkafka() {
     return software == Software.LIBRDKAFKA || software == Software.OTHER_NAMED;
   }
 

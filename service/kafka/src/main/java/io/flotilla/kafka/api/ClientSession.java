@@ -14,6 +14,7 @@ public final class ClientSession {
   public final ClientProfile profile;
   public final ConnectionPolicy policy;
   public final RequestMemory memory;
+  public final FetchedRanges fetchedRanges = new FetchedRanges();
   final int maxElementCount;
 
   public Authorizer authorizer = Authorizer.ALLOW_ALL;

@@ -1,5 +1,8 @@
 package io.flotilla.kafka.fetch;
 
+import java.util.ArrayList;
+import io.flotilla.kafka.api.FetchedRanges;
+import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.PollMemory;
@@ -284,6 +287,25 @@ public final class FetchHandler implements ApiHandler {
         : 0;
   }
 
+  /** {@code session} has served one request, so its initial offsets are those of that request. */
+  private static List<FetchedRanges.Range> listRanges(
+      FetchSession session, List<LogReader.PartitionData> results) {
+    List<FetchedRanges.Range> ranges = new ArrayList<>();
+    for (LogReader.PartitionData result : results) {
+      byte[] batches = result.batches();
+      if (batches.length > 0) {
+        int position = FetchState.findLastPosition(batches);
+        ranges.add(
+            new FetchedRanges.Range(
+                result.partitionId(),
+                session.getPartition(result.partitionId()).initialOffset(),
+                RecordBatches.getEndOffset(batches, position),
+                RecordBatches.getLeaderEpoch(batches, position)));
+      }
+    }
+    return ranges;
+  }
+
   private void sendResults(
       Request request,
       FetchSession session,
@@ -297,6 +319,9 @@ public final class FetchHandler implements ApiHandler {
     state.finishPoll(response.getBatchBytes(), () -> getRoundTripNanos(request));
     if (session.getSessionId() == FetchSession.NO_SESSION_ID) {
       state.deferredPartitionId = session.findDeferredPartitionId(results);
+      if (request.client().profile.canFetchDuringValidation()) {
+        request.client().fetchedRanges.recordResponse(listRanges(session, results));
+      }
       state.closeSession();
     }
     request.client().memory.recordRead(request.api(), response.getBatchBytes());

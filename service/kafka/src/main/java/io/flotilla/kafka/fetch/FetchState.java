@@ -78,11 +78,16 @@ public final class FetchState {
   }
 
   private static long getEndOffset(byte[] batches) {
+    return RecordBatches.getEndOffset(batches, findLastPosition(batches));
+  }
+
+  /** Returns the position of the last batch. {@code batches} is not empty. */
+  static int findLastPosition(byte[] batches) {
     int position = 0;
     while (position + RecordBatches.getSizeBytes(batches, position) < batches.length) {
       position += RecordBatches.getSizeBytes(batches, position);
     }
-    return RecordBatches.getEndOffset(batches, position);
+    return position;
   }
 
   void finishPoll(long returnedBytes, LongSupplier roundTripNanos) {

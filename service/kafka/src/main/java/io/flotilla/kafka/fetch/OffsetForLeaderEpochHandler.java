@@ -1,5 +1,6 @@
 package io.flotilla.kafka.fetch;
 
+import io.flotilla.kafka.api.FetchedRanges;
 import static java.util.Objects.requireNonNull;
 
 import io.flotilla.kafka.api.ApiHandler;
@@ -45,7 +46,7 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler {
         topicResult.partitions().add(result);
         // A query reads batches, so a request may make only one for each partition.
         if (queriedPartitions.add(new TopicPartition(topic.topic(), partition.partition()))) {
-          queries.add(createQuery(topic.topic(), partition, result));
+          queries.add(createQuery(topic.topic(), partition, request.client().fetchedRanges, result));
         } else {
           result.setErrorCode(Errors.INVALID_REQUEST.code());
         }
@@ -59,7 +60,7 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler {
   }
 
   private static OffsetLookup.Query createQuery(
-      String topicName, OffsetForLeaderPartition partition, EpochEndOffset result) {
+      String topicName, OffsetForLeaderPartition partition, FetchedRanges fetchedRanges, EpochEndOffset result) {
     return new OffsetLookup.Query(
         topicName,
         partition.partition(),
@@ -70,7 +71,7 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler {
             result.setErrorCode(error.code());
           } else if (partition.leaderEpoch() >= 0
               && partition.leaderEpoch() <= requireNonNull(offsets.route()).leaderEpoch()) {
-            result.setLeaderEpoch(partition.leaderEpoch()).setEndOffset(offsets.endOffset());
+            result.setLeaderEpoch(partition.leaderEpoch()).setEndOffset(fetchedRanges.extendEpochEnd(requireNonNull(offsets.route()), offsets.endOffset()));
           }
         });
   }
