@@ -1,6 +1,7 @@
 """A Kafka admin request that a proxy forwards after its client has left undoes nothing."""
 
 import contextlib
+import functools
 import socket
 import struct
 import threading
@@ -9,13 +10,13 @@ import time
 from confluent_kafka.admin import AdminClient
 
 from harness import network
-from harness.drivers import JavaAdmin, start_java, start_kafkajs
+from harness.drivers import JavaAdmin, start_java, start_kafkajs, start_python
 from harness.librdkafka import RecordingProducer
 from harness.promise import check_equal, mark_ci
 from harness.support import check_condition, start_thread
 
 RECORD_COUNT = 1000
-DELETE_TOPICS, DELETE_RECORDS, INCREMENTAL_ALTER_CONFIGS = 20, 21, 44
+DELETE_TOPICS, DELETE_RECORDS, ALTER_CONFIGS, INCREMENTAL_ALTER_CONFIGS = 20, 21, 33, 44
 PROXY_MARK = 7
 # Exceeds the time for which every client is assumed to wait.
 IDLE_SECONDS = 2
@@ -121,6 +122,51 @@ def test_delete_records(cluster):
         return start_java("RecordDeleter.java", cluster.get_bootstrap())
 
     check_held_request(cluster, DELETE_RECORDS, start_driver, "", [UNLIMITED_RETENTION])
+
+
+def start_topic_changer(cluster, client_name):
+    return start_python("topic_changer.py", cluster.get_bootstrap(), client_name)
+
+
+def test_delete_topics_of_librdkafka(cluster):
+    start_driver = functools.partial(start_topic_changer, cluster, "librdkafka")
+    check_held_request(cluster, DELETE_TOPICS, start_driver, "delete", RECREATION)
+
+
+def test_delete_topics_of_kafka_python(cluster):
+    start_driver = functools.partial(start_topic_changer, cluster, "kafka-python")
+    check_held_request(cluster, DELETE_TOPICS, start_driver, "delete", RECREATION)
+
+
+def test_alter_configs_of_librdkafka(cluster):
+    start_driver = functools.partial(start_topic_changer, cluster, "librdkafka")
+    check_held_request(cluster, ALTER_CONFIGS, start_driver, "1000", [UNLIMITED_RETENTION])
+
+
+def test_delete_records_of_kafkajs(cluster):
+    def start_driver():
+        return start_kafkajs("kafkajs_record_deleter.js", cluster.get_bootstrap())
+
+    check_held_request(cluster, DELETE_RECORDS, start_driver, "", [UNLIMITED_RETENTION])
+
+
+def test_idle_clients_delete_recreated_topic(cluster):
+    """kafka-python repeats the refused request itself, and librdkafka leaves that to its caller."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    for client_name, call_count in ("kafka-python", 1), ("librdkafka", 2):
+        driver = start_topic_changer(cluster, client_name)
+        driver.write_line("list")
+        check_equal(driver.read_line(), "ok")
+        time.sleep(IDLE_SECONDS)
+        for command in RECREATION:
+            cluster.run_command(command)
+        results = []
+        while "ok" not in results and len(results) < call_count:
+            driver.write_line("delete")
+            results.append(driver.read_line())
+        check_equal(results[-1], "ok")
+        cluster.create_topic("auth")
 
 
 def test_kafkajs_deletes_records_on_idle_connection(cluster):

@@ -20,10 +20,27 @@ DeleteRecords for the end offset has no subject, and is refused from 1.5 s after
 **A regression.** At first that last rule covered kafkajs too. With several connections, it requests Metadata on one and sends DeleteRecords on another, and a model-made test saw 10 of 18 such calls fail without a proxy.
 The rule now covers only the Java client (`held_admin_requests.kafkajs_deletes_records_on_idle_connection`).
 
-**What stays open.** Take a client that does not repeat a failed call, and whose connection is new or has been idle while another client changed the topic. Its live request and a held one give the node the same bytes at the same times.
-A refusal would fail plain use without any proxy, such as a deletion by librdkafka of a topic that `flotilla` has just created. So librdkafka, Sarama and kafka-python keep only the probe. So do commits and deletions of consumer offsets,
-whose subjects the catalog does not track; no fix was tried for those.
+**The other clients.** Take a client that does not repeat a failed call, and whose connection has been idle while another client changed the topic. Its live request and a held one give the node the same bytes at the same times.
+librdkafka repeats no admin request (`rd_kafka_admin_handle_response`), and nothing makes it write on a connection while it waits. So each refusal is a failed call, and the rule covers only what a model-made reading of these clients found rare in plain use:
 
-**Cost.** A Java client reconnects once per idle connection if another request has changed the subject, if the catalog's leader has started since, or for DeleteRecords. With `retries=0` that call fails. Each read of a socket copies one more field.
+| Request | Refused if, since 1.5 s after the previous response | Then |
+| --- | --- | --- |
+| DeleteTopics by name | The name was deleted, and exists again | `NOT_CONTROLLER`, after which kafka-python repeats the request. A second call of any client succeeds |
+| A lower limit, or compaction | The topic was altered or created again | The same error. A change that keeps more is never refused: kafka-python raises no error for it, and a refused raise would lose records |
+| DeleteRecords of kafkajs for the end offset | Always | `REQUEST_TIMED_OUT`, which kafkajs repeats. The regression came from the disconnection |
+| OffsetDelete and DeleteGroups of the Java client | Always | The connection closes |
+| A member's commit | No time is needed: the member has committed on a later connection | `COORDINATOR_NOT_AVAILABLE`, and the connection closes. Dating it would refuse pipelined commits |
 
-**Tests.** `held_admin_requests.*`, of which the four with a proxy failed before. `late_requests.delete_topics_behind_proxy` is expected to fail.
+**What stays open.**
+
+| Request | Why |
+| --- | --- |
+| The first one of a connection that the proxy opens late | Sarama sends no handshake, and each new `ClusterAdmin` sends these bytes on a new connection. A refusal would leave a recreated topic undeletable |
+| A change of a topic that was first created meanwhile, and of users and quotas | A refusal would fail plain use, such as a deletion by librdkafka of a topic that a producer has just created |
+| DeleteRecords for the end offset, and deletions of offsets, of librdkafka, kafka-python and Sarama | They repeat none, and an append or a commit since the previous response is the ordinary case. No rule was tried for deletions of offsets by kafkajs |
+| A commit without membership, and one that arrives after the coordinator has loaded its partition again | Consumers without membership share a group, so it needs a time for each offset. Not tried |
+
+**Cost.** A Java client reconnects once per idle connection if another request has changed the subject, if the catalog's leader has started since, or for a deletion of records or offsets. With `retries=0` that call fails.
+The first two rules of the table need format version 5, and also refuse once if the catalog's leader has started since. kafkajs waits 300 ms for its retry. A commit updates one map entry, and each read of a socket copies one more field.
+
+**Tests.** `held_admin_requests.*`, of which those with a proxy failed before, `RecentChangesTest` and `LateGroupRequestTest`. `late_requests.delete_topics_behind_proxy` is expected to fail.

@@ -22,9 +22,11 @@ final class CatalogEndpoints {
   /**
    * {@code request} is in the encoding of its {@link LeaderEndpoint#endpoint}. The leader runs it
    * only while its own policy grants {@code authorization}.
+   *
+   * @param abandonedNanos if positive, the sender can have left a proxy this long before the fence
    */
   record FencedRequest(
-      RequestFence fence, byte[] request, @Since(5) @Nullable Authorization authorization) {}
+      RequestFence fence, byte[] request, @Since(5) @Nullable Authorization authorization, @Since(5) long abandonedNanos) {}
 
   /**
    * A request whose result comes from the catalog's leader as {@link GroupResponse.Encoded}. {@link

@@ -187,21 +187,31 @@ final class FencedCaller {
 
     private void sendFenced(RequestFence fence) {
       Authorization authorization = leaderAuthorizes() ? sender.findAuthorization() : null;
-      long overdueNanos =
-          Math.max(0, scheduler.getNanoTime() - arrivalNanos - RequestSender.MIN_TIMEOUT_NANOS);
+      long excessNanos = scheduler.getNanoTime() - arrivalNanos - RequestSender.MIN_TIMEOUT_NANOS;
+      long overdueNanos = Math.max(0, excessNanos);
+      long abandonedNanos =
+          leaderAuthorizes() && sender.getHeldNanos() > 0
+              ? Math.max(0, excessNanos + sender.getHeldNanos())
+              : 0;
       groupClient.call(
           CATALOG_GROUP_ID,
           endpoint.fencedEndpoint(),
           new CatalogEndpoints.FencedRequest(
               fence.backdateSender(overdueNanos),
               endpoint.endpoint().requestCodec().encode(request),
-              authorization),
+              authorization,
+              abandonedNanos),
           getRemainingNanos(),
           response -> {
             if (!(response instanceof GroupResponse.Refused refusal)) {
               callback.handleResponse(endpoint.decodeResult(response));
             } else if (authorization != null && refusal.equals(RequestFences.UNAUTHORIZED)) {
               stopReason = authorization.formatRefusal();
+              callback.handleResponse(null);
+            } else if (refusal.equals(RequestFences.DESTRUCTIVE)) {
+              sender.handleConflict();
+              stopReason =
+                  "This request removes records of a topic that another one can have changed or created again since the previous response on this connection; check the topic, and send it again";
               callback.handleResponse(null);
             } else if (overdueNanos == 0 || refusal.equals(RequestFences.EXPIRED)) {
               retryAttempt();

@@ -145,11 +145,12 @@ public final class Coordinator implements ConsumerGroupService {
       String groupId,
       MemberIdentity identity,
       int generation,
+      long connectionOrdinal,
       Map<PartitionKey, CommittedOffset> offsets,
       Consumer<GroupError> callback) {
     executeCommand(
         groupId,
-        partition -> partition.offsets().commitOffsets(groupId, identity, generation, offsets),
+        partition -> partition.offsets().commitOffsets(groupId, identity, generation, connectionOrdinal, offsets),
         callback);
   }
 

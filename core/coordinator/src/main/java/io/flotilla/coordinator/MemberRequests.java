@@ -115,6 +115,12 @@ final class MemberRequests {
     return requireNonNull(memberships.get(groupId)).isAssignedPredecessor(identity, topic);
   }
 
+  /** See {@link Membership#tryAdvanceConnection}. {@code identity} must be that of a member. */
+  boolean tryAdvanceConnection(String groupId, MemberIdentity identity, long connectionOrdinal) {
+    return requireNonNull(memberships.get(groupId))
+        .tryAdvanceConnection(identity.memberId(), connectionOrdinal);
+  }
+
   GroupError leaveGroup(String groupId, MemberIdentity identity) {
     if (issuedMemberIds.remove(identity.memberId())) {
       return GroupError.NONE;

@@ -48,6 +48,7 @@ final class Membership {
 
   // All keyed by member ID. A member that waits for a response does not lose its session.
   private final Map<String, Long> lastContactNanos = new HashMap<>();
+  private final Map<String, Long> commitConnectionOrdinals = new HashMap<>();
   private final Map<String, Consumer<GroupResult<JoinResponse>>> joinWaiters =
       new LinkedHashMap<>();
   private final Map<String, Consumer<GroupResult<SyncResponse>>> syncWaiters =
@@ -163,6 +164,12 @@ final class Membership {
     }
     recordContact(identity.memberId());
     return getPhase() == refusedPhase ? GroupError.REBALANCE_IN_PROGRESS : GroupError.NONE;
+  }
+
+  /** Records the connection of a commit. Returns false if the member has used a later one. */
+  boolean tryAdvanceConnection(String memberId, long connectionOrdinal) {
+    return commitConnectionOrdinals.merge(memberId, connectionOrdinal, Math::max)
+        == connectionOrdinal;
   }
 
   /**
@@ -453,6 +460,7 @@ final class Membership {
 
   private void endSession(String memberId, GroupError error) {
     lastContactNanos.remove(memberId);
+    commitConnectionOrdinals.remove(memberId);
     failWaiter(joinWaiters, memberId, error);
     failWaiter(syncWaiters, memberId, error);
   }

@@ -44,6 +44,7 @@ final class OffsetRequests {
       String groupId,
       MemberIdentity identity,
       int generation,
+      long connectionOrdinal,
       Map<PartitionKey, CommittedOffset> offsets) {
     StoredGroup existing = table.findGroup(groupId);
     StoredGroup group = existing == null ? new StoredGroup(groupId) : existing;
@@ -54,6 +55,9 @@ final class OffsetRequests {
             : members.renewSession(groupId, identity, generation, GroupPhase.COMPLETING_REBALANCE);
     if (error != GroupError.NONE || offsets.isEmpty()) {
       return error;
+    }
+    if (!withoutMembership && !members.tryAdvanceConnection(groupId, identity, connectionOrdinal)) {
+      return GroupError.COORDINATOR_NOT_AVAILABLE;
     }
     Set<Topic> recreatedTopics =
         withoutMembership ? Set.of() : findRecreatedTopics(groupId, identity, offsets);

@@ -108,7 +108,7 @@ public final class Controller {
         new ProblemReporter(
             context, statusReporter, operationReporter, skew, environment.messenger());
     recoveryRequests = new RecoveryRequests(context, environment.messenger());
-    fences = new RequestFences(scheduler, log.getTerm(), recentChanges);
+    fences = new RequestFences(scheduler, log.getTerm(), recentChanges, state);
     operationRequests = new OperationRequests(context, starter, planner, operationReporter);
     lastPassNanos = scheduler.getNanoTime() - MIN_PASS_GAP_NANOS;
   }

@@ -1,5 +1,9 @@
 package io.flotilla.catalog.controller;
 
+import java.util.function.Function;
+import io.flotilla.common.log.TopicChange;
+import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.Retention;
 import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.admin.OperationState;
@@ -68,6 +72,15 @@ public final class RecentChanges {
 
   public void recordCommand(CatalogCommand command) {
     listChanges(command).forEach(this::recordChange);
+    if (command instanceof CatalogCommand.ChangeTopics topicChanges) {
+      for (TopicChange change : topicChanges.changes()) {
+        if (change.action() instanceof TopicChange.Delete) {
+          recordChange(formatDeletion(change.name()), true);
+        } else if (change.action() instanceof TopicChange.SetRetention) {
+          recordChange(formatSettings(change.name()), true);
+        }
+      }
+    }
     while (changesBySubject.size() > MAX_SUBJECT_COUNT) {
       long evictedNanos = changesBySubject.pollFirstEntry().getValue().nanoTime();
       if (evictedNanos - completeSinceNanos > 0) {
@@ -95,6 +108,53 @@ public final class RecentChanges {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether {@code command} removes records that a change since then can have meant to
+   * keep: those of a topic that was deleted and created again, or that its new settings retain.
+   * Unlike for {@link #findConflict}, the first creation of a topic is no such change.
+   */
+  boolean removesKeptRecords(
+      CatalogCommand command, long sinceNanos, Function<String, @Nullable Topic> findTopic) {
+    return command instanceof CatalogCommand.ChangeTopics topicChanges
+        && topicChanges.changes().stream()
+            .anyMatch(
+                change -> removesKeptRecords(change, findTopic.apply(change.name()), sinceNanos));
+  }
+
+  private boolean removesKeptRecords(TopicChange change, @Nullable Topic topic, long sinceNanos) {
+    if (topic == null) {
+      return false;
+    }
+    boolean recreated = canHaveChanged(formatDeletion(topic.name()), sinceNanos);
+    return switch (change.action()) {
+      case TopicChange.Delete _ -> recreated;
+      case TopicChange.SetRetention configuration ->
+          (recreated || canHaveChanged(formatSettings(topic.name()), sinceNanos))
+              && keepsFewerRecords(configuration.applyTo(topic), topic);
+      default -> false;
+    };
+  }
+
+  private boolean canHaveChanged(String subject, long sinceNanos) {
+    Change last = changesBySubject.get(subject);
+    return completeSinceNanos - sinceNanos >= 0
+        || (last != null && last.nanoTime() - sinceNanos >= 0);
+  }
+
+  private static boolean keepsFewerRecords(Topic changed, Topic present) {
+    Retention limits = changed.getEffectiveRetention();
+    return (changed.isCompacted() && !present.isCompacted())
+        || !limits.equals(limits.selectLongerLimits(present.getEffectiveRetention()));
+  }
+
+  private static String formatDeletion(String topicName) {
+    return "the deletion of " + formatTopic(topicName);
+  }
+
+  private static String formatSettings(String topicName) {
+    return "the settings of " + formatTopic(topicName);
   }
 
   private static Map<String, Object> listChanges(CatalogCommand command) {

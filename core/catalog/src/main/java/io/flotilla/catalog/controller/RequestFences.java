@@ -1,5 +1,6 @@
 package io.flotilla.catalog.controller;
 
+import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.common.runtime.Scheduler;
@@ -20,6 +21,9 @@ public final class RequestFences {
   /** The refusal of a fence that is too old or of another term. */
   public static final GroupResponse.Refused EXPIRED = new GroupResponse.Refused("expired");
 
+  /** The refusal of a request for which {@link RecentChanges#removesKeptRecords} holds. */
+  public static final GroupResponse.Refused DESTRUCTIVE = new GroupResponse.Refused("destructive");
+
   /** The refusal of a request whose sender has lost its access. Any other names a subject. */
   public static final GroupResponse.Refused UNAUTHORIZED =
       new GroupResponse.Refused("unauthorized");
@@ -37,10 +41,12 @@ public final class RequestFences {
   private final Scheduler scheduler;
   private final long term;
   private final RecentChanges recentChanges;
+  private final CatalogState state;
   private final Set<RequestFence> runningFences = new HashSet<>();
   private long nextFenceId;
 
-  RequestFences(Scheduler scheduler, long term, RecentChanges recentChanges) {
+  RequestFences(Scheduler scheduler, long term, RecentChanges recentChanges, CatalogState state) {
+    this.state = state;
     this.scheduler = scheduler;
     this.term = term;
     this.recentChanges = recentChanges;
@@ -54,6 +60,7 @@ public final class RequestFences {
   /** Runs {@code handler} under {@code fence}, whose refusal replaces the handler's response. */
   public void runRequest(
       RequestFence fence,
+      long abandonedNanos,
       BooleanSupplier isAuthorized,
       Handler handler,
       Consumer<GroupResponse> responder) {
@@ -70,7 +77,7 @@ public final class RequestFences {
       return;
     }
     runningFences.add(fence);
-    var check = new CommandCheck(fence, isAuthorized);
+    var check = new CommandCheck(fence, abandonedNanos, isAuthorized);
     handler.handleRequest(
         check::tryAdmitCommand,
         response -> {
@@ -85,10 +92,12 @@ public final class RequestFences {
 
   private final class CommandCheck {
     private final RequestFence fence;
+    private final long abandonedNanos;
     private final BooleanSupplier isAuthorized;
     private GroupResponse.@Nullable Refused refusal;
 
-    CommandCheck(RequestFence fence, BooleanSupplier isAuthorized) {
+    CommandCheck(RequestFence fence, long abandonedNanos, BooleanSupplier isAuthorized) {
+      this.abandonedNanos = abandonedNanos;
       this.fence = fence;
       this.isAuthorized = isAuthorized;
     }
@@ -97,6 +106,10 @@ public final class RequestFences {
       String subject = recentChanges.findConflict(command, fence.senderWaitingNanos());
       if (subject != null) {
         refusal = new GroupResponse.Refused(subject);
+      } else if (abandonedNanos > 0
+          && recentChanges.removesKeptRecords(
+              command, fence.issuedNanos() - abandonedNanos, state::findTopic)) {
+        refusal = DESTRUCTIVE;
       } else if (isExpired(fence, PROPOSAL_TIMEOUT_NANOS)) {
         refusal = EXPIRED;
       } else if (!isAuthorized.getAsBoolean()) {

@@ -1,5 +1,10 @@
 package io.flotilla.catalog.controller;
 
+import java.util.UUID;
+import java.util.Map;
+import io.flotilla.common.log.TopicChange;
+import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.Retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AccessChange;
@@ -64,6 +69,41 @@ class RecentChangesTest {
     changes.recordCommand(grant);
     changes.recordCommand(grant);
     assertThat(changes.findConflict(grant, FENCE_NANOS)).isEqualTo("user 'app'");
+  }
+
+  @Test
+  void heldDeletionIsRefusedOnlyAfterAnotherDeletion() {
+    changes.recordCommand(createChange(new TopicChange.SetRetention(5L, null)));
+    assertThat(removesKeptRecords(new TopicChange.Delete())).isFalse();
+
+    changes.recordCommand(createChange(new TopicChange.Delete()));
+    assertThat(removesKeptRecords(new TopicChange.Delete())).isTrue();
+    assertThat(removesKeptRecords(new TopicChange.SetRetention(1L, null))).isTrue();
+  }
+
+  @Test
+  void heldSettingsAreRefusedOnlyIfTheyKeepLessThanLaterOnes() {
+    changes.recordCommand(createChange(new TopicChange.Extend(2)));
+    assertThat(removesKeptRecords(new TopicChange.SetRetention(1L, null))).isFalse();
+
+    changes.recordCommand(createChange(new TopicChange.SetRetention(5L, null)));
+    var compaction =
+        new TopicChange.SetRetention(null, null, Map.of("cleanup.policy", "compact"), List.of());
+    assertThat(removesKeptRecords(compaction)).isTrue();
+    assertThat(removesKeptRecords(new TopicChange.SetRetention(1L, null))).isTrue();
+    assertThat(removesKeptRecords(new TopicChange.SetRetention(null, 1L))).isTrue();
+    assertThat(removesKeptRecords(new TopicChange.SetRetention(5L, null))).isFalse();
+    assertThat(removesKeptRecords(new TopicChange.SetRetention(-1L, null))).isFalse();
+  }
+
+  /** The topic has an age limit of 5 ms. */
+  private boolean removesKeptRecords(TopicChange.Action action) {
+    var topic = new Topic("auth", new UUID(1, 1), new int[] {0}, new Retention(5, -1));
+    return changes.removesKeptRecords(createChange(action), FENCE_NANOS, _ -> topic);
+  }
+
+  private static CatalogCommand createChange(TopicChange.Action action) {
+    return new CatalogCommand.ChangeTopics(List.of(new TopicChange("auth", null, action)));
   }
 
   private static CatalogCommand createMove(String requestId, String partitionName) {

@@ -108,12 +108,27 @@ public interface ConsumerGroupService {
       List<MemberIdentity> identities,
       Consumer<GroupResult<List<GroupError>>> callback);
 
+  /**
+   * {@code connectionOrdinal} is higher for each later connection to this node. A member has given
+   * up the commits on its earlier connections, which a proxy can still deliver.
+   */
   void commitOffsets(
       String groupId,
       MemberIdentity identity,
       int generation,
+      long connectionOrdinal,
       Map<PartitionKey, CommittedOffset> offsets,
       Consumer<GroupError> callback);
+
+  /** Commits for a caller that has no connection. */
+  default void commitOffsets(
+      String groupId,
+      MemberIdentity identity,
+      int generation,
+      Map<PartitionKey, CommittedOffset> offsets,
+      Consumer<GroupError> callback) {
+    commitOffsets(groupId, identity, generation, /* connectionOrdinal= */ 0, offsets, callback);
+  }
 
   /** Returns the offsets that exist for {@code partitions}, or all of them for null. */
   void fetchOffsets(

@@ -7,6 +7,8 @@ public enum GroupError {
   NOT_COORDINATOR,
   /** Neither the owner of a topic nor the catalog has confirmed its name. */
   COORDINATOR_LOAD_IN_PROGRESS,
+  /** The member has committed on a later connection, so it needs a new one. */
+  COORDINATOR_NOT_AVAILABLE,
   UNKNOWN_TOPIC_OR_PARTITION,
   GROUP_SUBSCRIBED_TO_TOPIC,
   INVALID_GROUP_ID,

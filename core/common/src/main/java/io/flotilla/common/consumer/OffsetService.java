@@ -48,6 +48,7 @@ public record OffsetService(
       String groupId,
       MemberIdentity identity,
       int generation,
+      long connectionOrdinal,
       Map<PartitionName, CommittedOffset> offsets,
       Consumer<GroupResult<Map<PartitionName, GroupError>>> callback) {
     resolvePartitions(
@@ -59,6 +60,7 @@ public record OffsetService(
               groupId,
               identity,
               generation,
+              connectionOrdinal,
               offsetsByKey,
               error ->
                   callback.accept(
@@ -66,6 +68,16 @@ public record OffsetService(
                           ? resolution.createResult(resolution.errors)
                           : GroupResult.createFailure(error)));
         });
+  }
+
+  /** Commits for a caller that has no connection. */
+  public void commitOffsets(
+      String groupId,
+      MemberIdentity identity,
+      int generation,
+      Map<PartitionName, CommittedOffset> offsets,
+      Consumer<GroupResult<Map<PartitionName, GroupError>>> callback) {
+    commitOffsets(groupId, identity, generation, /* connectionOrdinal= */ 0, offsets, callback);
   }
 
   /** Returns the errors of the partitions whose offsets were not deleted. */

@@ -28,6 +28,14 @@ public interface RequestSender {
   long getQueuedNanos();
 
   /**
+   * Returns the longest time that a proxy can have held the request before that. It counts only
+   * against a change that removes records, because the client may not repeat a refused request.
+   */
+  default long getHeldNanos() {
+    return 0;
+  }
+
+  /**
    * Passes false to {@code callback} if the client has given up the request before this call, or
    * can have done so unnoticed.
    */

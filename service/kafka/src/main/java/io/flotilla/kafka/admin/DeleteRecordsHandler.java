@@ -76,17 +76,16 @@ public final class DeleteRecordsHandler implements ApiHandler {
         }
       }
     }
+    // An abandoned request for the end offset would delete the appends that have followed it.
+    boolean hasEndOffset = deletions.stream().anyMatch(deletion -> deletion.offset == END_OFFSET);
     if (deletions.isEmpty()) {
       request.sendResponse(response);
-    } else {
+    } else if (hasEndOffset
+        && request.client().profile.repeatsTimedOutRecordDeletion(request.version())
+        && request.canBeAbandoned()) {
+      commitDeletions(deletions, /* waiting= */ false, () -> request.sendResponse(response));
+    } else if (!hasEndOffset || !request.tryForceRepetition()) {
       RequestSender sender = request.createChangeSender(body.timeoutMs());
-      if (request.client().profile.repeatsAdminRequests()
-          && sender.getQueuedNanos() >= RequestSender.MIN_TIMEOUT_NANOS
-          && deletions.stream().anyMatch(deletion -> deletion.offset == END_OFFSET)) {
-        // The client can have given up before the latest appends.
-        sender.handleConflict();
-        return;
-      }
       request.<DeleteRecordsResponseData>callNode(
           callback -> runDeletions(deletions, sender, () -> callback.accept(response)),
           request::sendResponse);

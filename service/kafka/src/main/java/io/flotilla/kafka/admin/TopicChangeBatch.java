@@ -83,13 +83,19 @@ final class TopicChangeBatch {
       request.sendResponse(response);
       return;
     }
-    RequestSender sender = request.createChangeSender(timeoutMillis);
+    RequestSender sender = createSender(timeoutMillis);
     request.<List<TopicChange.Result>>callNode(
         callback ->
             backend.topicService().bindSender(sender).changeTopics(changes, validateOnly, callback),
         results -> {
           for (int i = 0; i < results.size(); i++) {
             Errors error = mapOutcome(changes.get(i).action(), results.get(i).outcome());
+            if (error == Errors.REQUEST_TIMED_OUT
+                && sender instanceof UnrepeatedRequestSender unrepeated
+                && unrepeated.hasConflict()) {
+              // kafka-python and Sarama repeat a deletion only after this error.
+              error = Errors.NOT_CONTROLLER;
+            }
             writers
                 .get(i)
                 .writeResult(
@@ -98,6 +104,14 @@ final class TopicChangeBatch {
           }
           request.sendResponse(response);
         });
+  }
+
+  private RequestSender createSender(int timeoutMillis) {
+    RequestSender sender = request.createChangeSender(timeoutMillis);
+    return request.client().profile.toleratesBackdating()
+        ? sender
+        : new UnrepeatedRequestSender(
+            sender, request.measureMaxAgeNanos() - sender.getQueuedNanos());
   }
 
   private static Errors mapOutcome(TopicChange.Action action, TopicChange.Outcome outcome) {

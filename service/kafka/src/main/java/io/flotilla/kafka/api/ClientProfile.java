@@ -33,6 +33,19 @@ public final class ClientProfile {
   private Software software = Software.POSSIBLY_KAFKAJS;
 
   private boolean hasSentKafkajsMetadata;
+  private boolean hasSentKafkajsListOffsets;
+
+  public void recordListOffsetsRequest(Request request) {
+    hasSentKafkajsListOffsets = needsSingleLeader(request);
+  }
+
+  /**
+   * kafkajs sends version 1 after Metadata and ListOffsets, and repeats it after REQUEST_TIMED_OUT.
+   * librdkafka, kafka-python and Sarama repeat no DeleteRecords.
+   */
+  public boolean repeatsTimedOutRecordDeletion(short version) {
+    return version == 1 && (hasSentKafkajsMetadata || hasSentKafkajsListOffsets);
+  }
 
   public void recordMetadataRequest(Request request) {
     hasSentKafkajsMetadata = needsSingleLeader(request);

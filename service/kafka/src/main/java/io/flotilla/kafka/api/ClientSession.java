@@ -1,5 +1,6 @@
 package io.flotilla.kafka.api;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.flotilla.kafka.network.Connection;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,11 @@ public final class ClientSession {
 
   /** More than an admin tool needs to describe an outage. */
   private static final int MAX_FAILED_DISCOVERY_COUNT = 3;
+
+  private static final AtomicLong SESSION_COUNTER = new AtomicLong();
+
+  /** Positive, and higher for each later connection to this node. */
+  public final long ordinal = SESSION_COUNTER.incrementAndGet();
 
   public final Connection connection;
   public final ClientProfile profile;

@@ -43,6 +43,28 @@ public record Request(
         : getConnection().createSender(timeoutMillis);
   }
 
+  /** Returns the time since the previous response, in which a proxy can have held the request. */
+  public long measureMaxAgeNanos() {
+    return getConnection().createBackdatedSender(/* timeoutMillis= */ 0).getQueuedNanos();
+  }
+
+  /** Returns whether the client can have given up the request while a proxy held it. */
+  public boolean canBeAbandoned() {
+    return measureMaxAgeNanos() >= RequestSender.MIN_TIMEOUT_NANOS;
+  }
+
+  /**
+   * Closes the connection, and returns true, if the request can be abandoned and a client that
+   * still waits repeats it. For a removal whose subject has no time of its last change.
+   */
+  public boolean tryForceRepetition() {
+    boolean closing = client.profile.repeatsAdminRequests() && canBeAbandoned();
+    if (closing) {
+      var _ = getConnection().getChannel().close();
+    }
+    return closing;
+  }
+
   /**
    * Called on the event loop, before the existence of the topic is revealed. A handler answers
    * false with TOPIC_AUTHORIZATION_FAILED, or omits the topic from a listing.

@@ -40,6 +40,7 @@ public final class ListOffsetsHandler implements ApiHandler {
   @Override
   public void handleRequest(Request request) {
     ListOffsetsRequestData body = request.parseBody(ListOffsetsRequestData::new);
+    request.client().profile.recordListOffsetsRequest(request);
     var response = new ListOffsetsResponseData();
     List<OffsetLookup.Query> queries = new ArrayList<>();
     List<TimestampLookup.Query> timestampQueries = new ArrayList<>();

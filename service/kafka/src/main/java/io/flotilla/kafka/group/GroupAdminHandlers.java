@@ -94,6 +94,9 @@ public record GroupAdminHandlers(GroupDispatcher dispatcher) {
   }
 
   public void deleteGroups(Request request) {
+    if (request.tryForceRepetition()) {
+      return;
+    }
     dispatcher.callGroups(
         request,
         Permission.MANAGE,

@@ -68,11 +68,19 @@ public record OffsetUpdateHandlers(GroupDispatcher dispatcher) {
         GroupDispatcher.requireSender(
             request.getConnection().createFrequentSender(),
             (_, groupId, callback) ->
-                service.commitOffsets(groupId, identity, generation, offsets, callback)),
-        result -> request.sendResponse(addCommitErrors(response, result)));
+                service.commitOffsets(groupId, identity, generation, request.client().ordinal, offsets, callback)),
+        result -> {
+          request.sendResponse(addCommitErrors(response, result));
+          if (result.error() == GroupError.COORDINATOR_NOT_AVAILABLE) {
+            request.getConnection().closeAfterResponses();
+          }
+        });
   }
 
   public void deleteOffsets(Request request) {
+    if (request.tryForceRepetition()) {
+      return;
+    }
     OffsetDeleteRequestData body = request.parseBody(OffsetDeleteRequestData::new);
     var response = new OffsetDeleteResponseData();
     List<PartitionName> partitions = new ArrayList<>();
