@@ -67,7 +67,6 @@ def test_subscription_before_first_creation(cluster):
     check_new_records(cluster, values)
 
 
-@mark_expected_failure
 def test_recreation_after_absence(cluster):
     """Members read the topic, which is then absent for 12 s. librdkafka reads a second topic too.
     The control uses the policy `earliest`."""

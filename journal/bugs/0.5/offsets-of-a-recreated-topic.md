@@ -31,7 +31,7 @@ A model-made test of the fix found five more:
 | `flotilla verify` failed a correct recreated topic | It accepted only the gap of a recovery | Fixed; `recreated_bench_topics`. An acknowledged append in that gap is still reported |
 | A connected consumer skips records of a mirrored successor, which 0.4 prevented | The successor has no gap, and `ServedPositions` is deleted | Open, after the attempt below |
 | A deletion that waits for an empty recovery leaves no end offset | The recovered group lacks the partition, and its bound is 0 | Fixed. For a missing partition, a group that knows a recovery reports at least its resume offset, so the successor begins at 10^12 or later; `recovered_leading_gaps.deletion_that_waits_for_recovery` |
-| librdkafka members with `latest` skip the first records | They probably name only existing topics in JoinGroup | Open. A group could remember the deleted topics that it has read |
+| librdkafka members with `latest` skip the first records | They name only existing topics in JoinGroup | [Fixed for a recreated topic](topic-missing-from-a-subscription.md) |
 
 **A failed attempt for mirrored topics.** Commit "Close the remaining gaps of mirrors, promotions and restores" brought `ServedPositions` back for a mirrored successor of another source, which fixed `mirrored_names`. A model-made test then ran the
 documented failback, whose successor has another source but the same records. At their default reset policy, a connected kafka-python consumer and a kafkajs member skipped all 50 records of the standby. That is the likelier case, so the change was undone,

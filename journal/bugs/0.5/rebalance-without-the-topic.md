@@ -9,7 +9,7 @@
 **Fix.** When a member joins again, the coordinator stores offset 0 for each topic of its *previous* subscription that is newer than the assignments. Using the new subscription, at
 the end of the rebalance, was rejected: a member that has only now subscribed to a young topic expects its reset policy. Restored and mirrored topics are exempt, because they bring their own offsets.
 
-**What remains.** A member with a pattern drops the absent topic from its subscription, and follows its reset policy.
+**What remains.** A member with a pattern drops the absent topic from its subscription, which needed [another fix](topic-missing-from-a-subscription.md).
 
 **Cost.** A member that subscribes before a topic's first creation also gets all its records, whatever its policy; none of them precedes its subscription. One parse of the subscription per JoinGroup.
 

@@ -46,10 +46,19 @@ sealed interface GroupRecord {
     }
   }
 
-  /** Also replaces another member with the same instance ID, as the leader too. */
+  /**
+   * Also replaces another member with the same instance ID, as the leader too.
+   *
+   * @param deletedTopicNames topics that were deleted while the member subscribed to them, oldest
+   *     first. librdkafka, and any member with a pattern, omits them from its next subscription
+   */
   @Tag(0x892776ba)
-  record Member(String groupId, MemberIdentity identity, MemberProfile profile, byte[] assignment)
+  record Member(String groupId, MemberIdentity identity, MemberProfile profile, byte[] assignment, @Since(5) List<String> deletedTopicNames)
       implements GroupRecord {
+    Member(String groupId, MemberIdentity identity, MemberProfile profile, byte[] assignment) {
+      this(groupId, identity, profile, assignment, List.of());
+    }
+
     String getMemberId() {
       return identity.memberId();
     }

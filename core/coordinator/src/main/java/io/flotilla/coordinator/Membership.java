@@ -1,5 +1,6 @@
 package io.flotilla.coordinator;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -39,6 +40,11 @@ final class Membership {
   private static final long FIRST_REBALANCE_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
   private static final byte[] NO_ASSIGNMENT = {};
+
+  private static final int DELETED_NAMES_FORMAT_VERSION = 5;
+
+  /** A member with a pattern can outlive any number of topics. */
+  private static final int MAX_DELETED_NAME_COUNT = 100;
 
   private final CoordinatorContext context;
   private final Scheduler scheduler;
@@ -96,7 +102,8 @@ final class Membership {
             groupId,
             new MemberIdentity(memberId, instanceId),
             request.profile(),
-            previous == null ? NO_ASSIGNMENT : previous.assignment());
+            previous == null ? NO_ASSIGNMENT : previous.assignment(),
+ previous == null ? List.of() : updateDeletedTopicNames(previous, request));
     boolean restarted = previous != null && !previous.getMemberId().equals(memberId);
     if (previous != null) {
       storeInitialOffsets(previous);
@@ -199,6 +206,40 @@ final class Membership {
           .filter(topic -> topic.importState() == null && isNewerThanAssignments(topic))
           .forEach(topic -> store.storeInitialOffsets(group, topic));
     }
+  }
+
+  /**
+   * Returns the {@link Member#deletedTopicNames} of a member that joins again. It gets all records
+   * of those that exist again and that {@code request} names.
+   */
+  private List<String> updateDeletedTopicNames(Member previous, JoinRequest request) {
+    Set<String> previousNames =
+        Protocols.findTopics(group.getSummary().protocolType(), previous.profile());
+    Set<String> names = Protocols.findTopics(request.protocolType(), request.profile());
+    if (previousNames == null
+        || names == null
+        || context.getFormatVersion() < DELETED_NAMES_FORMAT_VERSION) {
+      return List.of();
+    }
+    Map<String, Topic> topics = context.clusterViews().get().getTopics();
+    List<String> deletedNames = new ArrayList<>();
+    for (String name : previous.deletedTopicNames()) {
+      Topic topic = topics.get(name);
+      if (topic == null || !names.contains(name)) {
+        deletedNames.add(name);
+      } else if (topic.importState() == null) {
+        store.storeInitialOffsets(group, topic);
+      }
+    }
+    deletedNames.addAll(previousNames.stream()
+        .filter(name -> !names.contains(name) && !topics.containsKey(name))
+        .filter(name -> name.length() <= CoordinatorLimits.MAX_NAME_CHARACTERS && !deletedNames.contains(name))
+        .sorted()
+        .limit(MAX_DELETED_NAME_COUNT)
+        .toList());
+    return List.copyOf(
+        deletedNames.subList(
+            Math.max(0, deletedNames.size() - MAX_DELETED_NAME_COUNT), deletedNames.size()));
   }
 
   private boolean isNewerThanAssignments(Topic topic) {
@@ -362,7 +403,7 @@ final class Membership {
     for (Member member : changedMembers) {
       store.writeRecord(
           new Member(
-              groupId, member.identity(), member.profile(), getAssignment(assignments, member)));
+              groupId, member.identity(), member.profile(), getAssignment(assignments, member), member.deletedTopicNames()));
     }
     partitionIdLimit = computePartitionIdLimit();
     writePhase(GroupPhase.STABLE);

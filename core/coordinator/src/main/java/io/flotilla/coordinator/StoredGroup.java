@@ -27,6 +27,7 @@ final class StoredGroup {
   static final int GROUP_BYTES = 1024;
   private static final int MEMBER_BYTES = 1024;
   private static final int PROTOCOL_BYTES = 128;
+  private static final long NAME_BYTES = 48;
 
   /** An offset with a key of its own. {@link GroupTable} deducts what shared keys save. */
   static final int OFFSET_BYTES = 128;
@@ -61,7 +62,7 @@ final class StoredGroup {
   }
 
   static long estimateBytes(@Nullable Member member) {
-    return member == null ? 0 : estimateBytes(member.profile()) + member.assignment().length;
+    return member == null ? 0 : estimateBytes(member.profile()) + member.assignment().length + member.deletedTopicNames().stream().mapToLong(name -> NAME_BYTES + name.length()).sum();
   }
 
   static long estimateBytes(@Nullable CommittedOffset offset) {
