@@ -7,7 +7,7 @@ import kafka
 
 from harness import network, wire
 from harness.drivers import start_java
-from harness.promise import check_equal, check_promise, mark_expected_failure, mark_slow
+from harness.promise import check_equal, check_promise, mark_slow
 from harness.support import log_event, start_thread, wait_until
 
 
@@ -41,7 +41,6 @@ def test_listing_during_restart(cluster):
     check_equal([result for result in results if result not in ("16", "error")], [])
 
 
-@mark_expected_failure
 def test_listing_after_node_returns(cluster):
     """kafka-python connects while a node is down, or in the control before, and lists later."""
 

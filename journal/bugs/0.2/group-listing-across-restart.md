@@ -23,4 +23,4 @@ those nodes coordinate, and Datadog's check built on kafka-python sends its Offs
 No narrower rule is exact: an outdated client that knows nodes 1 and 2 sends the same requests as one with `broker_ids=[1, 2]`, and they need different answers.
 
 **Tests.** `CommittedOffsetsTest.restartedCoordinatorStillListsItsGroupsForThirtySeconds` and the case `group_listings.listing_during_restart`
-fail without the fix. `listing_after_node_returns` is expected to fail.
+fail without the fix. `listing_after_node_returns` was [fixed in 0.5](../0.5/listing-with-outdated-brokers.md).

@@ -1,5 +1,6 @@
 package io.flotilla.coordinator;
 
+import java.util.function.IntPredicate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flotilla.common.consumer.ConsumerGroupService;
@@ -209,8 +210,8 @@ public final class Coordinator implements ConsumerGroupService {
 
   @Override
   public void listGroups(
-      boolean duplicatesAllowed, Consumer<GroupResult<List<GroupSummary>>> callback) {
-    listing.listGroups(duplicatesAllowed, callback);
+      boolean duplicatesAllowed, IntPredicate omittedNodeIds, Consumer<GroupResult<List<GroupSummary>>> callback) {
+    listing.listGroups(duplicatesAllowed, omittedNodeIds, callback);
   }
 
   @Override

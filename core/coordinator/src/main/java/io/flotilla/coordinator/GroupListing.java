@@ -1,5 +1,6 @@
 package io.flotilla.coordinator;
 
+import java.util.function.IntPredicate;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.consumer.ConsumerGroupService.GroupSummary;
@@ -77,7 +78,7 @@ final class GroupListing {
         });
   }
 
-  void listGroups(boolean duplicatesAllowed, Consumer<GroupResult<List<GroupSummary>>> callback) {
+  void listGroups(boolean duplicatesAllowed, IntPredicate omittedNodeIds, Consumer<GroupResult<List<GroupSummary>>> callback) {
     if (context.clusterViews().get().getClusterId() == 0) {
       callback.accept(GroupResult.createFailure(GroupError.COORDINATOR_LOAD_IN_PROGRESS));
       return;
@@ -94,9 +95,15 @@ final class GroupListing {
                         || partition.isInHandover()
                         || (coversDelay && partition.wasRoutedHereWithinListingTimeout())
                         || partition.isRoutedHere()
-                        || partition.findRoute() == null)
+                        || hasUnknownLeader(partition, omittedNodeIds))
             .toList();
     collectGroups(listedPartitions, coversDelay, 0, new ArrayList<>(), new HashSet<>(), callback);
+  }
+
+  private static boolean hasUnknownLeader(
+      PartitionCoordinator partition, IntPredicate omittedNodeIds) {
+    Route route = partition.findRoute();
+    return route == null || omittedNodeIds.test(route.leaderNodeId());
   }
 
   /** Forwarding follows a timeout, so it outlasts the handover that most clients depend on. */

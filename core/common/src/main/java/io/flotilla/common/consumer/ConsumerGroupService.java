@@ -1,5 +1,6 @@
 package io.flotilla.common.consumer;
 
+import java.util.function.IntPredicate;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -152,8 +153,9 @@ public interface ConsumerGroupService {
    * ask all nodes again.
    *
    * @param duplicatesAllowed whether the client removes the groups that several nodes list
+   * @param omittedNodeIds nodes that the client may not ask, whose groups are listed too
    */
-  void listGroups(boolean duplicatesAllowed, Consumer<GroupResult<List<GroupSummary>>> callback);
+  void listGroups(boolean duplicatesAllowed, IntPredicate omittedNodeIds, Consumer<GroupResult<List<GroupSummary>>> callback);
 
   /** Returns all groups of one partition of {@link OffsetsTopic}. */
   void listGroupIds(int partitionIndex, Consumer<GroupResult<List<String>>> callback);

@@ -200,6 +200,11 @@ public final class ClientProfile {
     return software == Software.JAVA;
   }
 
+  /** kafka-python sends version 1 to the nodes of its cache, and removes the duplicates. */
+  public boolean listsGroupsOfCachedNodes(short listGroupsVersion) {
+    return listGroupsVersion == 1 && software != Software.LIBRDKAFKA;
+  }
+
   /** Returns whether a producer can send this Metadata request, and would route by the response. */
   public boolean canRouteByMetadata(short version, boolean listing, boolean topicCreationAllowed) {
     if (listing) {

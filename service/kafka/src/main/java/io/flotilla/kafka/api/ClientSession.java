@@ -21,6 +21,7 @@ public final class ClientSession {
   public final ConnectionPolicy policy;
   public final RequestMemory memory;
   public final FetchedRanges fetchedRanges = new FetchedRanges();
+  public final OmittedBrokers omittedBrokers = new OmittedBrokers();
   final int maxElementCount;
 
   public Authorizer authorizer = Authorizer.ALLOW_ALL;
@@ -42,6 +43,7 @@ public final class ClientSession {
     this.connection = connection;
     memory = new RequestMemory(connection);
     maxElementCount = limits.getMaxElementCount();
+    omittedBrokers.recordView(backend.getView(), System.nanoTime());
   }
 
   /**

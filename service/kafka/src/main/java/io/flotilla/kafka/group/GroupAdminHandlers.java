@@ -1,5 +1,6 @@
 package io.flotilla.kafka.group;
 
+import java.util.function.IntPredicate;
 import static io.flotilla.kafka.group.GroupDispatcher.getErrorCode;
 
 import io.flotilla.common.consumer.ConsumerGroupService;
@@ -51,8 +52,15 @@ public record GroupAdminHandlers(GroupDispatcher dispatcher) {
     ConsumerGroupService service = dispatcher.backend().requireConsumerGroups();
     // librdkafka and kafkajs concatenate the responses of the nodes.
     boolean duplicatesAllowed = request.client().profile.mergesGroupListings();
+    IntPredicate omittedNodeIds =
+        request.client().profile.listsGroupsOfCachedNodes(request.version())
+            ? request
+                .client()
+                .omittedBrokers
+                .startListing(dispatcher.backend().getView(), System.nanoTime())
+            : _ -> false;
     request.<GroupResult<List<GroupSummary>>>callNode(
-        callback -> service.listGroups(duplicatesAllowed, callback),
+        callback -> service.listGroups(duplicatesAllowed, omittedNodeIds, callback),
         result -> {
           var response = new ListGroupsResponseData();
           List<GroupSummary> groups = result.value();

@@ -58,6 +58,7 @@ public final class MetadataHandler implements ApiHandler {
   public void handleRequest(Request request) {
     MetadataRequestData body = request.parseBody(MetadataRequestData::new);
     request.client().profile.recordMetadataRequest(request);
+    request.client().omittedBrokers.recordView(backend.getView(), System.nanoTime());
     if (backend.getView().getBrokers().isEmpty()) {
       // librdkafka drops each broker that a response omits, and never recovers from dropping all.
       request.getConnection().closeWithReason("The node has not joined a cluster");

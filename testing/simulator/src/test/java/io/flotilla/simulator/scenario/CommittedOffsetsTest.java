@@ -342,6 +342,18 @@ final class CommittedOffsetsTest {
   }
 
   @Test
+  void nodeListsGroupsOfNodesThatClientMayNotKnow() {
+    consumers.commitOffset(17);
+    int coordinatorId = consumers.findCoordinator().node().getNodeId();
+    var other = new Target(cluster.listVoters(DESTINATION).getLast());
+    ScenarioConsumers.Call<GroupResult<List<GroupSummary>>> listing =
+        (service, callback) -> service.listGroups(false, id -> id == coordinatorId, callback);
+
+    assertThat(consumers.callTarget(other, createListing(false)).value()).isEmpty();
+    assertThat(consumers.callTarget(other, listing).value()).hasSize(1);
+  }
+
+  @Test
   void formerCoordinatorListsItsGroupsForOneMinuteIfDuplicatesAreAllowed() {
     consumers.commitOffset(17);
     Target former = consumers.findCoordinator();
@@ -393,7 +405,7 @@ final class CommittedOffsetsTest {
 
   private static ScenarioConsumers.Call<GroupResult<List<GroupSummary>>> createListing(
       boolean duplicatesAllowed) {
-    return (service, callback) -> service.listGroups(duplicatesAllowed, callback);
+    return (service, callback) -> service.listGroups(duplicatesAllowed, _ -> false, callback);
   }
 
   @Test
