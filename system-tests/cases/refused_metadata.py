@@ -4,6 +4,8 @@ import itertools
 import sys
 import time
 
+import kafka
+
 from harness import wire
 from harness.drivers import Driver, build_go_program, start_python
 from harness.librdkafka import RecordingProducer
@@ -14,7 +16,6 @@ INTERPRETERS = {"2.0.2": "/usr/bin/python3", "2.3": sys.executable}
 
 
 @mark_slow
-@mark_expected_failure
 def test_bootstrap_at_cut_off_node(cluster):
     """Clients reach all nodes. They start before or after the cut, with one or all addresses."""
 
@@ -54,7 +55,6 @@ def test_bootstrap_at_cut_off_node(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_members_with_one_address(cluster):
     """Six group members of kafka-python 2.3 start with only the cut-off node's address."""
     cluster.initialize(3, 1)
@@ -71,6 +71,22 @@ def test_members_with_one_address(cluster):
         start_thread(lambda d=driver: lines.append(d.read_line()))
     poll_until(lambda: len(lines) == 6, 20)
     check_equal(f"reading_count={len(lines)}", "reading_count=6")
+
+
+@mark_slow
+@mark_expected_failure
+def test_consumer_with_own_client_id(cluster):
+    """A kafka-python consumer without a group starts with only the cut-off node's address."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    RecordingProducer(cluster, "auth").start_load(10)
+    node_id = cluster.list_followers()[0].node_id
+    if not cluster.is_control:
+        cluster.cut_links([node_id])
+    time.sleep(5)
+    servers = cluster.get_bootstrap([node_id])
+    consumer = kafka.KafkaConsumer("auth", bootstrap_servers=servers, client_id="settlement")
+    check_equal(list(consumer.poll(20_000)), [kafka.TopicPartition("auth", 0)])
 
 
 def test_kcat_member_at_cut_off_node(cluster):

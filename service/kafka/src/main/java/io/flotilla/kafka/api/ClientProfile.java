@@ -8,12 +8,14 @@ import java.util.regex.Pattern;
  * What the requests of a connection reveal about its client library, and the behavior that follows
  * from it. No other class identifies clients. Confined to the event loop.
  *
- * <p>Applications change the client ID, so it identifies no library. kafkajs and kafka-python send
+ * <p>Applications change the client ID, so only a default one identifies a client. kafkajs and kafka-python send
  * no software name, and are known by their request versions.
  */
 public final class ClientProfile {
   private static final String JAVA_CLIENT_NAME = "apache-kafka-java";
   private static final Pattern LIBRDKAFKA_NAME = Pattern.compile("rdkafka|confluent-kafka");
+  private static final Pattern KAFKA_PYTHON_CONSUMER_ID = Pattern.compile("kafka-python-[0-9].*");
+  private static final String KAFKA_PYTHON_PRODUCER_PREFIX = "kafka-python-producer-";
   private static final int FIRST_VERSION_WITH_SOFTWARE_NAME = 3;
   private static final int FIRST_PRODUCE_VERSION_WITH_HINT = 10;
   private static final int KAFKAJS_API_VERSIONS_VERSION = 2;
@@ -34,6 +36,32 @@ public final class ClientProfile {
 
   private boolean hasSentKafkajsMetadata;
   private boolean hasSentKafkajsListOffsets;
+  private boolean hasLookedUpGroup;
+
+  public void recordGroupLookup() {
+    hasLookedUpGroup = true;
+  }
+
+  /**
+   * For a request that {@link #dropsTopicsWithErrors}. kafka-python sends ApiVersions only on its
+   * first connection, so such a client has no metadata yet.
+   */
+  public boolean isNewKafkaPythonConsumer(String clientId) {
+    return software != Software.POSSIBLY_KAFKAJS
+        && software != Software.JAVA
+        && (hasLookedUpGroup || KAFKA_PYTHON_CONSUMER_ID.matcher(clientId).matches());
+  }
+
+  /** As {@link #isNewKafkaPythonConsumer}. A producer repeats its request after an error. */
+  public boolean isNewKafkaPythonProducer(String clientId) {
+    return software != Software.POSSIBLY_KAFKAJS
+        && clientId.startsWith(KAFKA_PYTHON_PRODUCER_PREFIX);
+  }
+
+  /** After a disconnection, the Java client keeps its metadata and asks the next node. */
+  public boolean triesOtherNodeAfterClosure() {
+    return software == Software.JAVA;
+  }
 
   public void recordListOffsetsRequest(Request request) {
     hasSentKafkajsListOffsets = needsSingleLeader(request);

@@ -1,5 +1,6 @@
 package io.flotilla.kafka.dispatch;
 
+import io.flotilla.kafka.metadata.ClientDiversions;
 import io.flotilla.common.log.RecordParser;
 import io.flotilla.kafka.admin.AclHandlers;
 import io.flotilla.kafka.admin.AlterConfigsHandler;
@@ -52,6 +53,7 @@ public final class ApiHandlers {
   private final Backend backend;
   private final ApiLimits limits;
   private final TopicResolver topicResolver;
+  private final ClientDiversions diversions = new ClientDiversions();
   private final Executor validationExecutor;
   private final RecordParser recordParser;
   private final Semaphore sessionPartitionPermits;
@@ -121,7 +123,7 @@ public final class ApiHandlers {
               new TimestampLookup(backend, validationExecutor, recordParser));
       case OFFSET_FOR_LEADER_EPOCH ->
           new OffsetForLeaderEpochHandler(new OffsetLookup(backend, topicResolver));
-      case METADATA -> new MetadataHandler(backend, topicResolver);
+      case METADATA -> new MetadataHandler(backend, topicResolver, diversions);
       case FIND_COORDINATOR -> new FindCoordinatorHandler(backend);
       case JOIN_GROUP -> new GroupMemberHandlers(groups)::joinGroup;
       case SYNC_GROUP -> new GroupMemberHandlers(groups)::syncGroup;

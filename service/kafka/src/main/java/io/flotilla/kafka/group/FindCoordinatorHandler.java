@@ -41,6 +41,9 @@ public final class FindCoordinatorHandler implements ApiHandler {
   @Override
   public void handleRequest(Request request) {
     FindCoordinatorRequestData body = request.parseBody(FindCoordinatorRequestData::new);
+    if (body.keyType() == GROUP_KEY_TYPE) {
+      request.client().profile.recordGroupLookup();
+    }
     List<String> keys =
         request.version() < FIRST_BATCHED_VERSION ? List.of(body.key()) : body.coordinatorKeys();
     if (body.keyType() != GROUP_KEY_TYPE

@@ -1,5 +1,7 @@
 package io.flotilla.kafka.metadata;
 
+import io.flotilla.kafka.api.Brokers;
+import io.flotilla.common.quota.ClientIdentity;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.ResolvedTopics;
 import io.flotilla.common.log.Topic;
@@ -44,10 +46,12 @@ public final class MetadataHandler implements ApiHandler {
   private final TopicResolver topicResolver;
   private final TopicAutoCreator autoCreator;
   private final RecentFailovers failovers;
+  private final ClientDiversions diversions;
   private final Map<Variant, MetadataEncoding> encodingsByVariant = new HashMap<>();
   private @Nullable ClusterView encodedView;
 
-  public MetadataHandler(Backend backend, TopicResolver topicResolver) {
+  public MetadataHandler(Backend backend, TopicResolver topicResolver, ClientDiversions diversions) {
+    this.diversions = diversions;
     this.backend = backend;
     this.topicResolver = topicResolver;
     autoCreator = new TopicAutoCreator(backend);
@@ -84,7 +88,7 @@ public final class MetadataHandler implements ApiHandler {
     ClusterView view = backend.getView();
     if (!view.getConnectivity().mayBeIsolated()
         || !view.isRecent()
-        || !canRefuseTopics(request, body)) {
+        || !(canRefuseTopics(request, body) || canDivertClient(request, body))) {
       return Stream.empty();
     }
     var lookup = new TopicLookup(view, /* confirmed= */ false);
@@ -105,6 +109,10 @@ public final class MetadataHandler implements ApiHandler {
         .profile
         .canRouteByMetadata(
             request.version(), isListing(request, body), body.allowAutoTopicCreation());
+  }
+
+  private static boolean canDivertClient(Request request, MetadataRequestData body) {
+    return request.client().profile.triesOtherNodeAfterClosure() && !isListing(request, body);
   }
 
   /** With {@code cutOff}, the view does not count as recent. */
@@ -246,9 +254,31 @@ public final class MetadataHandler implements ApiHandler {
       MetadataEncoding encoding,
       boolean recent,
       Set<String> pendingNames) {
-    boolean refusing = !recent && !lookup.confirmed() && canRefuseTopics(request, body);
-    boolean refused = false;
+    boolean outdated = !recent && !lookup.confirmed();
     List<MetadataRequestTopic> requestedTopics = body.topics();
+    ClientIdentity client = request.getConnection().getAccount().getIdentity();
+    if (outdated
+        && canDivertClient(request, body)
+        && requestedTopics.stream()
+            .flatMap(requested -> Stream.ofNullable(findTopic(lookup, requested)))
+            .anyMatch(
+                topic ->
+                    request.isTopicAllowed(Permission.DESCRIBE, topic.name())
+                        && !isServedWithoutPeers(lookup.view(), topic))
+        && diversions.tryDivertClient(client, System.nanoTime())) {
+      request.getConnection().closeAfterResponses();
+      return;
+    }
+    boolean refusing = outdated && canRefuseTopics(request, body);
+    boolean refused = false;
+    ClientProfile profile = request.client().profile;
+    boolean dropsTopics =
+        ClientProfile.dropsTopicsWithErrors(request.version(), body.allowAutoTopicCreation());
+    // Without leaders, a consumer gets the present count from another node before it reads.
+    MetadataEncoding leaderlessEncoding =
+        refusing && dropsTopics && profile.isNewKafkaPythonConsumer(client.clientId())
+            ? getEncoding(lookup.view(), request.version(), OptionalInt.of(Brokers.NO_NODE))
+            : null;
     IntPredicate proxied =
         failovers.isExpired()
             ? null
@@ -278,8 +308,12 @@ public final class MetadataHandler implements ApiHandler {
       } else if (topic == null) {
         encodedTopics.add(encodeMissingTopic(encoding, requested, lookup));
       } else if (refusing && !isServedWithoutPeers(lookup.view(), topic)) {
-        refused = true;
-        encodedTopics.add(encodeMissingTopic(encoding, requested, lookup));
+        if (leaderlessEncoding == null) {
+          refused = true;
+          encodedTopics.add(encodeMissingTopic(encoding, requested, lookup));
+        } else if (includedNames.add(topic.name())) {
+          encodedTopics.add(encodeTopic(request, body, leaderlessEncoding, topic));
+        }
       } else if (includedNames.add(topic.name())) {
         byte[] encoded = encodeTopic(request, body, encoding, topic);
         encodedTopics.add(
@@ -288,8 +322,7 @@ public final class MetadataHandler implements ApiHandler {
                 : encoding.nameProxy(encoded, topic, backend.localNodeId(), proxied));
       }
     }
-    if (refused
-        && ClientProfile.dropsTopicsWithErrors(request.version(), body.allowAutoTopicCreation())) {
+    if (refused && dropsTopics && !profile.isNewKafkaPythonProducer(client.clientId())) {
       // kafka-python would drop the topic until its next periodic refresh. Without brokers, it
       // keeps its cache and repeats the request.
       encoding.sendResponseWithoutBrokers(request, encodedTopics);

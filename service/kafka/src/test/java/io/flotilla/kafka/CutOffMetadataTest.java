@@ -1,0 +1,86 @@
+package io.flotilla.kafka;
+
+import static io.flotilla.kafka.TestRequests.createMetadata;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A node that has missed an extension, and reaches no catalog, sends clients to other nodes. */
+final class CutOffMetadataTest {
+  @AutoClose private final TestServers servers = new TestServers();
+
+  @BeforeEach
+  void cutOffNode() {
+    servers.cluster.extendTopicUnnoticed(servers.cluster.createTopic("auth", 2));
+    servers.cluster.catalogAvailable = false;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "kafka-python-2.3.0, false, 2, 2",
+    "settlement, true, 2, 2",
+    "kafka-python-producer-1, false, 2, 0",
+    "settlement, false, 0, 0"
+  })
+  void newKafkaPythonClientLearnsBrokersButNoLeader(
+      String clientId, boolean findsCoordinator, int brokerCount, int partitionCount)
+      throws IOException {
+    RawClient client = connectClient(clientId, "kafka-python");
+    if (findsCoordinator) {
+      var request = new FindCoordinatorRequestData().setKey("group");
+      client.call(request, 2, FindCoordinatorResponseData.class);
+    }
+
+    var response = client.call(createMetadata("auth"), 8, MetadataResponseData.class);
+
+    assertThat(response.brokers()).hasSize(brokerCount);
+    assertThat(response.topics().find("auth").partitions())
+        .hasSize(partitionCount)
+        .allMatch(partition -> partition.leaderId() == -1);
+  }
+
+  @Test
+  void javaClientGetsNoResponseUntilItHasHadTimeForOtherNodes() throws Exception {
+    var description = createMetadata("auth").setAllowAutoTopicCreation(false);
+    RawClient consumer = connectClient("consumer", "apache-kafka-java");
+    RawClient admin = connectClient("admin", "apache-kafka-java");
+    consumer.sendRequest(createMetadata("auth"), 12);
+    admin.sendRequest(description, 12);
+    assertThat(consumer.readUntilClosed()).isZero();
+    assertThat(admin.readUntilClosed()).isZero();
+
+    Thread.sleep(3_000);
+
+    var refusal =
+        connectClient("consumer", "apache-kafka-java")
+            .call(createMetadata("auth"), 12, MetadataResponseData.class);
+    assertThat(refusal.brokers()).hasSize(2);
+    assertThat(refusal.topics().find("auth").errorCode())
+        .isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+    var stored =
+        connectClient("admin", "apache-kafka-java")
+            .call(description, 12, MetadataResponseData.class);
+    assertThat(stored.topics().find("auth").partitions()).hasSize(2);
+  }
+
+  private RawClient connectClient(String clientId, String softwareName) throws IOException {
+    RawClient client = servers.connectClient(clientId);
+    var versions =
+        new ApiVersionsRequestData()
+            .setClientSoftwareName(softwareName)
+            .setClientSoftwareVersion("1");
+    client.call(versions, 3, ApiVersionsResponseData.class);
+    return client;
+  }
+}
