@@ -26,7 +26,10 @@ final class CatalogEndpoints {
    * @param abandonedNanos if positive, the sender can have left a proxy this long before the fence
    */
   record FencedRequest(
-      RequestFence fence, byte[] request, @Since(5) @Nullable Authorization authorization, @Since(5) long abandonedNanos) {}
+      RequestFence fence,
+      byte[] request,
+      @Since(5) @Nullable Authorization authorization,
+      @Since(5) long abandonedNanos) {}
 
   /**
    * A request whose result comes from the catalog's leader as {@link GroupResponse.Encoded}. {@link

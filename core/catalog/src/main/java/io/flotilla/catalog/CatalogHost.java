@@ -183,7 +183,7 @@ public final class CatalogHost {
                       .getFences()
                       .runRequest(
                           fenced.fence(),
-fenced.abandonedNanos(),
+                          fenced.abandonedNanos(),
                           () -> leader.isGranted(fenced.authorization()),
                           (admitsCommand, fencedResponder) ->
                               handler.handleRequest(

@@ -1,6 +1,5 @@
 package io.flotilla.coordinator;
 
-import java.util.function.IntPredicate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flotilla.common.consumer.ConsumerGroupService;
@@ -29,6 +28,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Passes each consumer group request to the partition of the offsets topic that has its group. */
@@ -151,7 +151,10 @@ public final class Coordinator implements ConsumerGroupService {
       Consumer<GroupError> callback) {
     executeCommand(
         groupId,
-        partition -> partition.offsets().commitOffsets(groupId, identity, generation, connectionOrdinal, offsets),
+        partition ->
+            partition
+                .offsets()
+                .commitOffsets(groupId, identity, generation, connectionOrdinal, offsets),
         callback);
   }
 
@@ -210,7 +213,9 @@ public final class Coordinator implements ConsumerGroupService {
 
   @Override
   public void listGroups(
-      boolean duplicatesAllowed, IntPredicate omittedNodeIds, Consumer<GroupResult<List<GroupSummary>>> callback) {
+      boolean duplicatesAllowed,
+      IntPredicate omittedNodeIds,
+      Consumer<GroupResult<List<GroupSummary>>> callback) {
     listing.listGroups(duplicatesAllowed, omittedNodeIds, callback);
   }
 

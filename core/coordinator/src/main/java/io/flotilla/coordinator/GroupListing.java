@@ -1,6 +1,5 @@
 package io.flotilla.coordinator;
 
-import java.util.function.IntPredicate;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.consumer.ConsumerGroupService.GroupSummary;
@@ -16,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +78,10 @@ final class GroupListing {
         });
   }
 
-  void listGroups(boolean duplicatesAllowed, IntPredicate omittedNodeIds, Consumer<GroupResult<List<GroupSummary>>> callback) {
+  void listGroups(
+      boolean duplicatesAllowed,
+      IntPredicate omittedNodeIds,
+      Consumer<GroupResult<List<GroupSummary>>> callback) {
     if (context.clusterViews().get().getClusterId() == 0) {
       callback.accept(GroupResult.createFailure(GroupError.COORDINATOR_LOAD_IN_PROGRESS));
       return;

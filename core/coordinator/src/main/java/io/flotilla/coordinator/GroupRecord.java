@@ -53,7 +53,12 @@ sealed interface GroupRecord {
    *     first. librdkafka, and any member with a pattern, omits them from its next subscription
    */
   @Tag(0x892776ba)
-  record Member(String groupId, MemberIdentity identity, MemberProfile profile, byte[] assignment, @Since(5) List<String> deletedTopicNames)
+  record Member(
+      String groupId,
+      MemberIdentity identity,
+      MemberProfile profile,
+      byte[] assignment,
+      @Since(5) List<String> deletedTopicNames)
       implements GroupRecord {
     Member(String groupId, MemberIdentity identity, MemberProfile profile, byte[] assignment) {
       this(groupId, identity, profile, assignment, List.of());

@@ -1,6 +1,5 @@
 package io.flotilla.coordinator;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -17,6 +16,7 @@ import io.flotilla.common.consumer.PartitionName;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.coordinator.GroupRecord.Member;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -103,7 +103,7 @@ final class Membership {
             new MemberIdentity(memberId, instanceId),
             request.profile(),
             previous == null ? NO_ASSIGNMENT : previous.assignment(),
- previous == null ? List.of() : updateDeletedTopicNames(previous, request));
+            previous == null ? List.of() : updateDeletedTopicNames(previous, request));
     boolean restarted = previous != null && !previous.getMemberId().equals(memberId);
     if (previous != null) {
       storeInitialOffsets(previous);
@@ -231,12 +231,16 @@ final class Membership {
         store.storeInitialOffsets(group, topic);
       }
     }
-    deletedNames.addAll(previousNames.stream()
-        .filter(name -> !names.contains(name) && !topics.containsKey(name))
-        .filter(name -> name.length() <= CoordinatorLimits.MAX_NAME_CHARACTERS && !deletedNames.contains(name))
-        .sorted()
-        .limit(MAX_DELETED_NAME_COUNT)
-        .toList());
+    deletedNames.addAll(
+        previousNames.stream()
+            .filter(name -> !names.contains(name) && !topics.containsKey(name))
+            .filter(
+                name ->
+                    name.length() <= CoordinatorLimits.MAX_NAME_CHARACTERS
+                        && !deletedNames.contains(name))
+            .sorted()
+            .limit(MAX_DELETED_NAME_COUNT)
+            .toList());
     return List.copyOf(
         deletedNames.subList(
             Math.max(0, deletedNames.size() - MAX_DELETED_NAME_COUNT), deletedNames.size()));
@@ -403,7 +407,11 @@ final class Membership {
     for (Member member : changedMembers) {
       store.writeRecord(
           new Member(
-              groupId, member.identity(), member.profile(), getAssignment(assignments, member), member.deletedTopicNames()));
+              groupId,
+              member.identity(),
+              member.profile(),
+              getAssignment(assignments, member),
+              member.deletedTopicNames()));
     }
     partitionIdLimit = computePartitionIdLimit();
     writePhase(GroupPhase.STABLE);

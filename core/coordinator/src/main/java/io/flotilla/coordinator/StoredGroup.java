@@ -62,7 +62,13 @@ final class StoredGroup {
   }
 
   static long estimateBytes(@Nullable Member member) {
-    return member == null ? 0 : estimateBytes(member.profile()) + member.assignment().length + member.deletedTopicNames().stream().mapToLong(name -> NAME_BYTES + name.length()).sum();
+    return member == null
+        ? 0
+        : estimateBytes(member.profile())
+            + member.assignment().length
+            + member.deletedTopicNames().stream()
+                .mapToLong(name -> NAME_BYTES + name.length())
+                .sum();
   }
 
   static long estimateBytes(@Nullable CommittedOffset offset) {

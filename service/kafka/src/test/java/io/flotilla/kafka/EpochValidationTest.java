@@ -36,7 +36,12 @@ final class EpochValidationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"librdkafka, 0, 4", "librdkafka, 1, 4", "librdkafka, 2, 1", "apache-kafka-java, 1, 1"})
+  @CsvSource({
+    "librdkafka, 0, 4",
+    "librdkafka, 1, 4",
+    "librdkafka, 2, 1",
+    "apache-kafka-java, 1, 1"
+  })
   void epochEndIncludesRecordsThatLibrdkafkaHasReadFromValidPosition(
       String softwareName, long fetchOffset, long expectedEndOffset) throws IOException {
     identifyClient(softwareName);

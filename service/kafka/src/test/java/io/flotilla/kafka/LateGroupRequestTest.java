@@ -1,23 +1,19 @@
 package io.flotilla.kafka;
 
-import io.flotilla.common.log.RequestSender;
-import java.time.Duration;
-import java.util.Map;
-import org.apache.kafka.clients.admin.Admin;
-import org.junit.jupiter.api.Test;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.message.ApiVersionsResponseData;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
-import org.apache.kafka.common.message.SyncGroupResponseData;
-import org.apache.kafka.common.message.SyncGroupRequestData;
-import org.apache.kafka.common.message.JoinGroupResponseData;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.common.consumer.OffsetsTopic;
+import io.flotilla.common.log.RequestSender;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
@@ -26,7 +22,11 @@ import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteReque
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -79,7 +79,9 @@ final class LateGroupRequestTest {
       servers.cluster.createTopic(OffsetsTopic.NAME, OffsetsTopic.PARTITION_COUNT);
       RawClient earlier = servers.connectClient();
       String memberId =
-          earlier.call(GroupRequests.createJoin(GROUP_ID), 3, JoinGroupResponseData.class).memberId();
+          earlier
+              .call(GroupRequests.createJoin(GROUP_ID), 3, JoinGroupResponseData.class)
+              .memberId();
       var sync =
           new SyncGroupRequestData().setGroupId(GROUP_ID).setMemberId(memberId).setGenerationId(1);
       earlier.call(sync, 2, SyncGroupResponseData.class);

@@ -1,13 +1,12 @@
 package io.flotilla.catalog.controller;
 
-import java.util.function.Function;
-import io.flotilla.common.log.TopicChange;
-import io.flotilla.common.log.Topic;
-import io.flotilla.common.log.Retention;
 import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.admin.OperationState;
 import io.flotilla.catalog.state.CatalogCommand;
+import io.flotilla.common.log.Retention;
+import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.quota.Quota;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.common.security.UserEdit;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 

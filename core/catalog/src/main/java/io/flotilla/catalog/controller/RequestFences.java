@@ -1,7 +1,7 @@
 package io.flotilla.catalog.controller;
 
-import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.CatalogCommand;
+import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.common.runtime.Scheduler;
 import java.time.Duration;

@@ -1,17 +1,17 @@
 package io.flotilla.catalog.controller;
 
-import java.util.UUID;
-import java.util.Map;
-import io.flotilla.common.log.TopicChange;
-import io.flotilla.common.log.Topic;
-import io.flotilla.common.log.Retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.state.CatalogCommand;
+import io.flotilla.common.log.Retention;
+import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.runtime.Scheduler;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class RecentChangesTest {

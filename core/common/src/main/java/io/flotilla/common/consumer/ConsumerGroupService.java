@@ -1,11 +1,11 @@
 package io.flotilla.common.consumer;
 
-import java.util.function.IntPredicate;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,7 +155,10 @@ public interface ConsumerGroupService {
    * @param duplicatesAllowed whether the client removes the groups that several nodes list
    * @param omittedNodeIds nodes that the client may not ask, whose groups are listed too
    */
-  void listGroups(boolean duplicatesAllowed, IntPredicate omittedNodeIds, Consumer<GroupResult<List<GroupSummary>>> callback);
+  void listGroups(
+      boolean duplicatesAllowed,
+      IntPredicate omittedNodeIds,
+      Consumer<GroupResult<List<GroupSummary>>> callback);
 
   /** Returns all groups of one partition of {@link OffsetsTopic}. */
   void listGroupIds(int partitionIndex, Consumer<GroupResult<List<String>>> callback);

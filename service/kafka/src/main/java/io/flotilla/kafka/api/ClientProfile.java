@@ -8,8 +8,8 @@ import java.util.regex.Pattern;
  * What the requests of a connection reveal about its client library, and the behavior that follows
  * from it. No other class identifies clients. Confined to the event loop.
  *
- * <p>Applications change the client ID, so only a default one identifies a client. kafkajs and kafka-python send
- * no software name, and are known by their request versions.
+ * <p>Applications change the client ID, so only a default one identifies a client. kafkajs and
+ * kafka-python send no software name, and are known by their request versions.
  */
 public final class ClientProfile {
   private static final String JAVA_CLIENT_NAME = "apache-kafka-java";

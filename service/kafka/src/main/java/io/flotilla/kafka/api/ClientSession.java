@@ -1,7 +1,7 @@
 package io.flotilla.kafka.api;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.flotilla.kafka.network.Connection;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

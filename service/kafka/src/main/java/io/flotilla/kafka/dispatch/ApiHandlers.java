@@ -1,6 +1,5 @@
 package io.flotilla.kafka.dispatch;
 
-import io.flotilla.kafka.metadata.ClientDiversions;
 import io.flotilla.common.log.RecordParser;
 import io.flotilla.kafka.admin.AclHandlers;
 import io.flotilla.kafka.admin.AlterConfigsHandler;
@@ -35,6 +34,7 @@ import io.flotilla.kafka.group.GroupMemberHandlers;
 import io.flotilla.kafka.group.OffsetFetchHandler;
 import io.flotilla.kafka.group.OffsetUpdateHandlers;
 import io.flotilla.kafka.metadata.ApiVersionsHandler;
+import io.flotilla.kafka.metadata.ClientDiversions;
 import io.flotilla.kafka.metadata.DescribeClusterHandler;
 import io.flotilla.kafka.metadata.MetadataHandler;
 import io.flotilla.kafka.network.RequestProcessor;

@@ -1,16 +1,15 @@
 package io.flotilla.kafka.fetch;
 
-import java.util.ArrayList;
-import io.flotilla.kafka.api.FetchedRanges;
-import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.PollMemory;
+import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.runtime.SharedBudget;
 import io.flotilla.common.security.Permission;
 import io.flotilla.kafka.api.ApiHandler;
 import io.flotilla.kafka.api.Backend;
+import io.flotilla.kafka.api.FetchedRanges;
 import io.flotilla.kafka.api.Request;
 import io.flotilla.kafka.api.RequestMemory;
 import io.flotilla.kafka.api.TopicLookup;
@@ -18,6 +17,7 @@ import io.flotilla.kafka.api.TopicResolver;
 import io.flotilla.kafka.network.Connection;
 import io.flotilla.kafka.network.MemoryBudget;
 import io.netty.channel.epoll.EpollSocketChannel;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;

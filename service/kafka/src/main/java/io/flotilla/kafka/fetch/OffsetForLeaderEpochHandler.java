@@ -1,9 +1,9 @@
 package io.flotilla.kafka.fetch;
 
-import io.flotilla.kafka.api.FetchedRanges;
 import static java.util.Objects.requireNonNull;
 
 import io.flotilla.kafka.api.ApiHandler;
+import io.flotilla.kafka.api.FetchedRanges;
 import io.flotilla.kafka.api.Request;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -46,7 +46,8 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler {
         topicResult.partitions().add(result);
         // A query reads batches, so a request may make only one for each partition.
         if (queriedPartitions.add(new TopicPartition(topic.topic(), partition.partition()))) {
-          queries.add(createQuery(topic.topic(), partition, request.client().fetchedRanges, result));
+          queries.add(
+              createQuery(topic.topic(), partition, request.client().fetchedRanges, result));
         } else {
           result.setErrorCode(Errors.INVALID_REQUEST.code());
         }
@@ -60,7 +61,10 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler {
   }
 
   private static OffsetLookup.Query createQuery(
-      String topicName, OffsetForLeaderPartition partition, FetchedRanges fetchedRanges, EpochEndOffset result) {
+      String topicName,
+      OffsetForLeaderPartition partition,
+      FetchedRanges fetchedRanges,
+      EpochEndOffset result) {
     return new OffsetLookup.Query(
         topicName,
         partition.partition(),
@@ -71,7 +75,11 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler {
             result.setErrorCode(error.code());
           } else if (partition.leaderEpoch() >= 0
               && partition.leaderEpoch() <= requireNonNull(offsets.route()).leaderEpoch()) {
-            result.setLeaderEpoch(partition.leaderEpoch()).setEndOffset(fetchedRanges.extendEpochEnd(requireNonNull(offsets.route()), offsets.endOffset()));
+            result
+                .setLeaderEpoch(partition.leaderEpoch())
+                .setEndOffset(
+                    fetchedRanges.extendEpochEnd(
+                        requireNonNull(offsets.route()), offsets.endOffset()));
           }
         });
   }

@@ -1,6 +1,5 @@
 package io.flotilla.kafka.group;
 
-import java.util.function.IntPredicate;
 import static io.flotilla.kafka.group.GroupDispatcher.getErrorCode;
 
 import io.flotilla.common.consumer.ConsumerGroupService;
@@ -16,6 +15,7 @@ import io.flotilla.kafka.api.Request;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;

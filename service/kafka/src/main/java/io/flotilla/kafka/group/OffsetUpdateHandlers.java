@@ -68,7 +68,8 @@ public record OffsetUpdateHandlers(GroupDispatcher dispatcher) {
         GroupDispatcher.requireSender(
             request.getConnection().createFrequentSender(),
             (_, groupId, callback) ->
-                service.commitOffsets(groupId, identity, generation, request.client().ordinal, offsets, callback)),
+                service.commitOffsets(
+                    groupId, identity, generation, request.client().ordinal, offsets, callback)),
         result -> {
           request.sendResponse(addCommitErrors(response, result));
           if (result.error() == GroupError.COORDINATOR_NOT_AVAILABLE) {

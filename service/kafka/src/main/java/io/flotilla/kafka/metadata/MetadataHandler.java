@@ -1,14 +1,14 @@
 package io.flotilla.kafka.metadata;
 
-import io.flotilla.kafka.api.Brokers;
-import io.flotilla.common.quota.ClientIdentity;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.ResolvedTopics;
 import io.flotilla.common.log.Topic;
+import io.flotilla.common.quota.ClientIdentity;
 import io.flotilla.common.security.Permission;
 import io.flotilla.kafka.api.ApiHandler;
 import io.flotilla.kafka.api.AuthorizedOperations;
 import io.flotilla.kafka.api.Backend;
+import io.flotilla.kafka.api.Brokers;
 import io.flotilla.kafka.api.ClientProfile;
 import io.flotilla.kafka.api.Request;
 import io.flotilla.kafka.api.TopicLookup;
@@ -50,7 +50,8 @@ public final class MetadataHandler implements ApiHandler {
   private final Map<Variant, MetadataEncoding> encodingsByVariant = new HashMap<>();
   private @Nullable ClusterView encodedView;
 
-  public MetadataHandler(Backend backend, TopicResolver topicResolver, ClientDiversions diversions) {
+  public MetadataHandler(
+      Backend backend, TopicResolver topicResolver, ClientDiversions diversions) {
     this.diversions = diversions;
     this.backend = backend;
     this.topicResolver = topicResolver;

@@ -41,7 +41,10 @@ final class PeerFrames {
 
   /** Has the encoding of a request to a fenced endpoint of the catalog. */
   private record FencedRequest(
-      RequestFence fence, byte[] request, @Since(5) @Nullable Authorization authorization, @Since(5) long abandonedNanos) {}
+      RequestFence fence,
+      byte[] request,
+      @Since(5) @Nullable Authorization authorization,
+      @Since(5) long abandonedNanos) {}
 
   record Frame(String senderAddress, String recipientAddress, Lane lane, byte[] bytes) {
     boolean isAddressedTo(SimulatedNode node) {
