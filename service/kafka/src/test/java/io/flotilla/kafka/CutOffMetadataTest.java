@@ -3,6 +3,7 @@ package io.flotilla.kafka;
 import static io.flotilla.kafka.TestRequests.createMetadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.common.consumer.OffsetsTopic;
 import java.io.IOException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -22,6 +23,7 @@ final class CutOffMetadataTest {
 
   @BeforeEach
   void cutOffNode() {
+    servers.cluster.createTopic(OffsetsTopic.NAME, OffsetsTopic.PARTITION_COUNT);
     servers.cluster.extendTopicUnnoticed(servers.cluster.createTopic("auth", 2));
     servers.cluster.catalogAvailable = false;
   }

@@ -345,7 +345,10 @@ final class CommittedOffsetsTest {
   void nodeListsGroupsOfNodesThatClientMayNotKnow() {
     consumers.commitOffset(17);
     int coordinatorId = consumers.findCoordinator().node().getNodeId();
-    var other = new Target(cluster.listVoters(DESTINATION).getLast());
+    List<SimulatedNode> otherNodes =
+        cluster.listNodes().stream().filter(node -> node.getNodeId() != coordinatorId).toList();
+    var other = new Target(otherNodes.getLast());
+    cluster.runFor(ofSeconds(3));
     ScenarioConsumers.Call<GroupResult<List<GroupSummary>>> listing =
         (service, callback) -> service.listGroups(false, id -> id == coordinatorId, callback);
 
