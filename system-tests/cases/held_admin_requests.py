@@ -151,21 +151,19 @@ def test_delete_records_of_kafkajs(cluster):
 
 
 def test_idle_clients_delete_recreated_topic(cluster):
-    """kafka-python repeats the refused request itself, and librdkafka leaves that to its caller."""
+    """The first call is refused, because it can be older than the topic. The second succeeds."""
     cluster.initialize(3, 1)
     cluster.create_topic("auth")
-    for client_name, call_count in ("kafka-python", 1), ("librdkafka", 2):
+    for client_name in "kafka-python", "librdkafka":
         driver = start_topic_changer(cluster, client_name)
         driver.write_line("list")
         check_equal(driver.read_line(), "ok")
         time.sleep(IDLE_SECONDS)
         for command in RECREATION:
             cluster.run_command(command)
-        results = []
-        while "ok" not in results and len(results) < call_count:
+        for expected_result in "error", "ok":
             driver.write_line("delete")
-            results.append(driver.read_line())
-        check_equal(results[-1], "ok")
+            check_equal(driver.read_line().split()[0], expected_result)
         cluster.create_topic("auth")
 
 

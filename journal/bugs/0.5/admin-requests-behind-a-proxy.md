@@ -25,7 +25,7 @@ librdkafka repeats no admin request (`rd_kafka_admin_handle_response`), and noth
 
 | Request | Refused if, since 1.5 s after the previous response | Then |
 | --- | --- | --- |
-| DeleteTopics by name | The name was deleted, and exists again | `NOT_CONTROLLER`, after which kafka-python repeats the request. A second call of any client succeeds |
+| DeleteTopics by name | The name was deleted, and exists again | `NOT_CONTROLLER`, after which kafka-python 2.0.2 repeats the request by its source. I expected that of 2.3 too, but its check of a connected controller raises `NodeNotReadyError`. A second call of any client succeeds |
 | A lower limit, or compaction | The topic was altered or created again | The same error. A change that keeps more is never refused: kafka-python raises no error for it, and a refused raise would lose records |
 | DeleteRecords of kafkajs for the end offset | Always | `REQUEST_TIMED_OUT`, which kafkajs repeats. The regression came from the disconnection |
 | OffsetDelete and DeleteGroups of the Java client | Always | The connection closes |

@@ -93,7 +93,7 @@ final class TopicChangeBatch {
             if (error == Errors.REQUEST_TIMED_OUT
                 && sender instanceof UnrepeatedRequestSender unrepeated
                 && unrepeated.hasConflict()) {
-              // kafka-python and Sarama repeat a deletion only after this error.
+              // kafka-python 2.0 and later releases of Sarama repeat a deletion after this error.
               error = Errors.NOT_CONTROLLER;
             }
             writers
