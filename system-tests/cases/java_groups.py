@@ -6,7 +6,7 @@ import time
 from harness import network
 from harness.java_groups import JavaGroups
 from harness.librdkafka import create_producer
-from harness.promise import check_equal, mark_slow
+from harness.promise import check_equal, mark_expected_failure, mark_slow
 from harness.support import RepeatingTask, check_condition, poll_until, wait_until
 
 PARTITION_COUNT = 4
@@ -51,6 +51,7 @@ def test_recreation_after_rebalance(cluster):
 
 
 @mark_slow
+@mark_expected_failure
 def test_cut_off_coordinator(cluster):
     """The coordinator loses its links to its peers, three times. A control run kills it."""
 

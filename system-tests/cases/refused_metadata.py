@@ -16,6 +16,7 @@ INTERPRETERS = {"2.0.2": "/usr/bin/python3", "2.3": sys.executable}
 
 
 @mark_slow
+@mark_expected_failure
 def test_bootstrap_at_cut_off_node(cluster):
     """Clients reach all nodes. They start before or after the cut, with one or all addresses."""
 

@@ -10,10 +10,8 @@ import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
-import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -50,30 +48,6 @@ final class CutOffMetadataTest {
     assertThat(response.topics().find("auth").partitions())
         .hasSize(partitionCount)
         .allMatch(partition -> partition.leaderId() == -1);
-  }
-
-  @Test
-  void javaClientGetsNoResponseUntilItHasHadTimeForOtherNodes() throws Exception {
-    var description = createMetadata("auth").setAllowAutoTopicCreation(false);
-    RawClient consumer = connectClient("consumer", "apache-kafka-java");
-    RawClient admin = connectClient("admin", "apache-kafka-java");
-    consumer.sendRequest(createMetadata("auth"), 12);
-    admin.sendRequest(description, 12);
-    assertThat(consumer.readUntilClosed()).isZero();
-    assertThat(admin.readUntilClosed()).isZero();
-
-    Thread.sleep(3_000);
-
-    var refusal =
-        connectClient("consumer", "apache-kafka-java")
-            .call(createMetadata("auth"), 12, MetadataResponseData.class);
-    assertThat(refusal.brokers()).hasSize(2);
-    assertThat(refusal.topics().find("auth").errorCode())
-        .isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
-    var stored =
-        connectClient("admin", "apache-kafka-java")
-            .call(description, 12, MetadataResponseData.class);
-    assertThat(stored.topics().find("auth").partitions()).hasSize(2);
   }
 
   private RawClient connectClient(String clientId, String softwareName) throws IOException {

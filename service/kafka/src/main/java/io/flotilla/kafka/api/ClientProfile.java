@@ -58,11 +58,6 @@ public final class ClientProfile {
         && clientId.startsWith(KAFKA_PYTHON_PRODUCER_PREFIX);
   }
 
-  /** After a disconnection, the Java client keeps its metadata and asks the next node. */
-  public boolean triesOtherNodeAfterClosure() {
-    return software == Software.JAVA;
-  }
-
   public void recordListOffsetsRequest(Request request) {
     hasSentKafkajsListOffsets = needsSingleLeader(request);
   }

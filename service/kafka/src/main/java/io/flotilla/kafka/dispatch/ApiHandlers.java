@@ -34,7 +34,6 @@ import io.flotilla.kafka.group.GroupMemberHandlers;
 import io.flotilla.kafka.group.OffsetFetchHandler;
 import io.flotilla.kafka.group.OffsetUpdateHandlers;
 import io.flotilla.kafka.metadata.ApiVersionsHandler;
-import io.flotilla.kafka.metadata.ClientDiversions;
 import io.flotilla.kafka.metadata.DescribeClusterHandler;
 import io.flotilla.kafka.metadata.MetadataHandler;
 import io.flotilla.kafka.network.RequestProcessor;
@@ -53,7 +52,6 @@ public final class ApiHandlers {
   private final Backend backend;
   private final ApiLimits limits;
   private final TopicResolver topicResolver;
-  private final ClientDiversions diversions = new ClientDiversions();
   private final Executor validationExecutor;
   private final RecordParser recordParser;
   private final Semaphore sessionPartitionPermits;
@@ -123,7 +121,7 @@ public final class ApiHandlers {
               new TimestampLookup(backend, validationExecutor, recordParser));
       case OFFSET_FOR_LEADER_EPOCH ->
           new OffsetForLeaderEpochHandler(new OffsetLookup(backend, topicResolver));
-      case METADATA -> new MetadataHandler(backend, topicResolver, diversions);
+      case METADATA -> new MetadataHandler(backend, topicResolver);
       case FIND_COORDINATOR -> new FindCoordinatorHandler(backend);
       case JOIN_GROUP -> new GroupMemberHandlers(groups)::joinGroup;
       case SYNC_GROUP -> new GroupMemberHandlers(groups)::syncGroup;

@@ -46,13 +46,10 @@ public final class MetadataHandler implements ApiHandler {
   private final TopicResolver topicResolver;
   private final TopicAutoCreator autoCreator;
   private final RecentFailovers failovers;
-  private final ClientDiversions diversions;
   private final Map<Variant, MetadataEncoding> encodingsByVariant = new HashMap<>();
   private @Nullable ClusterView encodedView;
 
-  public MetadataHandler(
-      Backend backend, TopicResolver topicResolver, ClientDiversions diversions) {
-    this.diversions = diversions;
+  public MetadataHandler(Backend backend, TopicResolver topicResolver) {
     this.backend = backend;
     this.topicResolver = topicResolver;
     autoCreator = new TopicAutoCreator(backend);
@@ -89,7 +86,7 @@ public final class MetadataHandler implements ApiHandler {
     ClusterView view = backend.getView();
     if (!view.getConnectivity().mayBeIsolated()
         || !view.isRecent()
-        || !(canRefuseTopics(request, body) || canDivertClient(request, body))) {
+        || !canRefuseTopics(request, body)) {
       return Stream.empty();
     }
     var lookup = new TopicLookup(view, /* confirmed= */ false);
@@ -110,10 +107,6 @@ public final class MetadataHandler implements ApiHandler {
         .profile
         .canRouteByMetadata(
             request.version(), isListing(request, body), body.allowAutoTopicCreation());
-  }
-
-  private static boolean canDivertClient(Request request, MetadataRequestData body) {
-    return request.client().profile.triesOtherNodeAfterClosure() && !isListing(request, body);
   }
 
   /** With {@code cutOff}, the view does not count as recent. */
@@ -255,22 +248,9 @@ public final class MetadataHandler implements ApiHandler {
       MetadataEncoding encoding,
       boolean recent,
       Set<String> pendingNames) {
-    boolean outdated = !recent && !lookup.confirmed();
     List<MetadataRequestTopic> requestedTopics = body.topics();
     ClientIdentity client = request.getConnection().getAccount().getIdentity();
-    if (outdated
-        && canDivertClient(request, body)
-        && requestedTopics.stream()
-            .flatMap(requested -> Stream.ofNullable(findTopic(lookup, requested)))
-            .anyMatch(
-                topic ->
-                    request.isTopicAllowed(Permission.DESCRIBE, topic.name())
-                        && !isServedWithoutPeers(lookup.view(), topic))
-        && diversions.tryDivertClient(client, System.nanoTime())) {
-      request.getConnection().closeAfterResponses();
-      return;
-    }
-    boolean refusing = outdated && canRefuseTopics(request, body);
+    boolean refusing = !recent && !lookup.confirmed() && canRefuseTopics(request, body);
     boolean refused = false;
     ClientProfile profile = request.client().profile;
     boolean dropsTopics =
