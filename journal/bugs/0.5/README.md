@@ -53,6 +53,7 @@
 - [librdkafka members skipped the first records of a recreated topic (partly open)](topic-missing-from-a-subscription.md)
 - [kafka-python listed no groups of a node that had returned](listing-with-outdated-brokers.md)
 - [A cut-off node's Metadata stalled kafka-python (partly open)](metadata-of-a-cut-off-node.md)
+- [A librdkafka producer's offset query failed at its proxy](offset-query-at-a-proxy.md)
 - [A command continued in another cluster](commands-in-another-cluster.md)
 - [kafkajs reported success for requests without records (partly open)](empty-requests-of-kafkajs.md)
 - [The retry of an admin change undid a later one](retries-of-admin-changes.md)

@@ -20,6 +20,9 @@ DeleteRecords for the end offset has no subject, and is refused from 1.5 s after
 **A regression.** At first that last rule covered kafkajs too. With several connections, it requests Metadata on one and sends DeleteRecords on another, and a model-made test saw 10 of 18 such calls fail without a proxy.
 The rule now covers only the Java client (`held_admin_requests.kafkajs_deletes_records_on_idle_connection`).
 
+**A second regression.** A model-made test saw 6 of 20 deletions by kafkajs fail with a closed connection while a node was in maintenance. That node names another one as the controller, so the change uses an idle connection although Metadata
+precedes it. kafkajs now gets `NOT_CONTROLLER` for a conflict, after which it repeats each change of topics and ACLs (`idle_admin_clients`). Not dating its requests would have reopened the bug.
+
 **The other clients.** Take a client that does not repeat a failed call, and whose connection has been idle while another client changed the topic. Its live request and a held one give the node the same bytes at the same times.
 librdkafka repeats no admin request (`rd_kafka_admin_handle_response`), and nothing makes it write on a connection while it waits. So each refusal is a failed call, and the rule covers only what a model-made reading of these clients found rare in plain use:
 

@@ -141,6 +141,18 @@ class ProxyMetadataTest {
   }
 
   @Test
+  void proxyIgnoresEpochOfOffsetQuery() throws IOException {
+    RawClient client = connectProducer("librdkafka");
+    listLeaders(client, 12);
+    var query = TestRequests.createListOffsets("auth", -1);
+    query.topics().getFirst().partitions().getFirst().setCurrentLeaderEpoch(0);
+
+    var response = client.call(query, 7, ListOffsetsResponseData.class);
+
+    assertThat(response.topics().getFirst().partitions().getFirst().errorCode()).isZero();
+  }
+
+  @Test
   void clientLibraryGetsHintsInAcknowledgmentsAndErrors() throws IOException {
     sendBatch(servers.connectClient(), TestBatches.createIdempotentBatch(7, 0));
 

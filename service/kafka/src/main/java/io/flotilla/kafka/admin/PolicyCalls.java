@@ -66,7 +66,7 @@ record PolicyCalls(Backend backend, Request request) {
                           ? createError(Errors.REQUEST_TIMED_OUT, result.message())
                           : ApiError.NONE;
                   case REFUSED -> createError(Errors.INVALID_REQUEST, result.message());
-                  case UNAVAILABLE -> createError(Errors.REQUEST_TIMED_OUT, result.message());
+                  case UNAVAILABLE -> createError(sender.getUnavailableError(), result.message());
                 }));
   }
 

@@ -1,9 +1,9 @@
 package io.flotilla.kafka.admin;
 
-import io.flotilla.common.log.RequestSender;
 import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.security.Permission;
 import io.flotilla.kafka.api.Backend;
+import io.flotilla.kafka.api.ChangeSender;
 import io.flotilla.kafka.api.Request;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -83,19 +83,13 @@ final class TopicChangeBatch {
       request.sendResponse(response);
       return;
     }
-    RequestSender sender = createSender(timeoutMillis);
+    ChangeSender sender = request.createChangeSender(timeoutMillis);
     request.<List<TopicChange.Result>>callNode(
         callback ->
             backend.topicService().bindSender(sender).changeTopics(changes, validateOnly, callback),
         results -> {
           for (int i = 0; i < results.size(); i++) {
-            Errors error = mapOutcome(changes.get(i).action(), results.get(i).outcome());
-            if (error == Errors.REQUEST_TIMED_OUT
-                && sender instanceof UnrepeatedRequestSender unrepeated
-                && unrepeated.hasConflict()) {
-              // kafka-python 2.0 and later releases of Sarama repeat a deletion after this error.
-              error = Errors.NOT_CONTROLLER;
-            }
+            Errors error = mapOutcome(changes.get(i).action(), results.get(i).outcome(), sender);
             writers
                 .get(i)
                 .writeResult(
@@ -106,15 +100,8 @@ final class TopicChangeBatch {
         });
   }
 
-  private RequestSender createSender(int timeoutMillis) {
-    RequestSender sender = request.createChangeSender(timeoutMillis);
-    return request.client().profile.toleratesBackdating()
-        ? sender
-        : new UnrepeatedRequestSender(
-            sender, request.measureMaxAgeNanos() - sender.getQueuedNanos());
-  }
-
-  private static Errors mapOutcome(TopicChange.Action action, TopicChange.Outcome outcome) {
+  private static Errors mapOutcome(
+      TopicChange.Action action, TopicChange.Outcome outcome, ChangeSender sender) {
     return switch (outcome) {
       case APPLIED -> Errors.NONE;
       case UNKNOWN_TOPIC -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
@@ -128,7 +115,7 @@ final class TopicChangeBatch {
             case TopicChange.Extend _ -> Errors.INVALID_PARTITIONS;
             case TopicChange.SetRetention _ -> Errors.INVALID_CONFIG;
           };
-      case UNAVAILABLE -> Errors.REQUEST_TIMED_OUT;
+      case UNAVAILABLE -> sender.getUnavailableError();
     };
   }
 }

@@ -76,8 +76,8 @@ public final class ClientProfile {
 
   /**
    * Returns whether an admin request can count as sent at the connection's previous response. The
-   * Java client repeats a request after a disconnection, and kafkajs requests Metadata before each.
-   * Other clients would fail after an idle time in which another one has changed the subject.
+   * Java client repeats a request after a disconnection, and kafkajs after NOT_CONTROLLER. Other
+   * clients would fail after an idle time in which another one has changed the subject.
    */
   public boolean toleratesBackdating() {
     return repeatsAdminRequests() || hasSentKafkajsMetadata;

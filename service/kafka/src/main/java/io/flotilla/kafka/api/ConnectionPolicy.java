@@ -315,4 +315,9 @@ public final class ConnectionPolicy implements RedirectPolicy {
   private static boolean isUpgradePending(ClusterView view) {
     return view.getFormatVersion() < LogService.FORWARDING_FORMAT_VERSION;
   }
+
+  /** A proxy has shown its client a lower epoch than the real one, which the leader would fence. */
+  public int getExpectedLeaderEpoch(int requestedEpoch) {
+    return namedAsProxy ? LogService.ANY_LEADER_EPOCH : requestedEpoch;
+  }
 }

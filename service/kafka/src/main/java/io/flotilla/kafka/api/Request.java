@@ -37,10 +37,8 @@ public record Request(
   }
 
   /** Returns the sender of a request that can delete records, or undo a later change. */
-  public RequestSender createChangeSender(int timeoutMillis) {
-    return client.profile.toleratesBackdating()
-        ? getConnection().createBackdatedSender(timeoutMillis)
-        : getConnection().createSender(timeoutMillis);
+  public ChangeSender createChangeSender(int timeoutMillis) {
+    return new ChangeSender(this, timeoutMillis);
   }
 
   /** Returns the time since the previous response, in which a proxy can have held the request. */

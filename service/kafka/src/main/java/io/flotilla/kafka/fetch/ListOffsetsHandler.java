@@ -49,6 +49,8 @@ public final class ListOffsetsHandler implements ApiHandler {
       var topicResponse = new ListOffsetsTopicResponse().setName(topic.name());
       response.topics().add(topicResponse);
       for (ListOffsetsPartition partition : topic.partitions()) {
+        partition.setCurrentLeaderEpoch(
+            request.client().policy.getExpectedLeaderEpoch(partition.currentLeaderEpoch()));
         var result =
             new ListOffsetsPartitionResponse().setPartitionIndex(partition.partitionIndex());
         topicResponse.partitions().add(result);
