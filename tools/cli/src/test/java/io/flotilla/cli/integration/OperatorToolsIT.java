@@ -71,7 +71,10 @@ final class OperatorToolsIT {
   @BeforeAll
   static void startCluster() throws Exception {
     cluster = new TestCluster(directory);
-    cluster.runLocal("start --secure --nodes 3 --groups 2 --base-port " + cluster.basePort);
+    cluster.runLocal(
+        "start --secure --nodes 3 --groups 2 --base-port "
+            + cluster.basePort
+            + TestCluster.HEAP_OPTION);
     caFile = directory.resolve("cluster/tls/ca.crt");
     operator = Admin.create(createSettings(createOperatorCredentials()));
   }

@@ -61,7 +61,10 @@ final class SecurityIT {
   @BeforeAll
   static void startCluster() throws IOException, InterruptedException {
     cluster = new TestCluster(directory);
-    cluster.runLocal("start --secure --nodes 3 --groups 1 --base-port " + cluster.basePort);
+    cluster.runLocal(
+        "start --secure --nodes 3 --groups 1 --base-port "
+            + cluster.basePort
+            + TestCluster.HEAP_OPTION);
     Files.writeString(directory.resolve("password"), "\uFEFF" + PASSWORD + "\r\n");
     runInParallel(
         "topic create orders" + OPERATOR,

@@ -20,6 +20,11 @@ import tools.jackson.databind.JsonNode;
 /** Runs bin/flotilla as a user does, against a local cluster in a test's directory. */
 final class TestCluster implements AutoCloseable {
   static final String LAUNCHER = System.getProperty("flotilla.launcher");
+
+  /** By default a cluster takes a third of the memory, and several run at once. */
+  static final String HEAP_OPTION =
+      " --node-heap-mb " + (Boolean.getBoolean("flotilla.test.full") ? 2048 : 512);
+
   private static final int MAX_NODE_COUNT = 20;
 
   final int basePort;
@@ -54,10 +59,11 @@ final class TestCluster implements AutoCloseable {
 
   /** Creates the cluster, or restarts it. */
   void startCluster(int nodeCount, int groupCount) throws IOException, InterruptedException {
+    String heapOption = Files.exists(directory.resolve("cluster")) ? "" : HEAP_OPTION;
     JsonNode status =
         runLocal(
-            "start --nodes %d --groups %d --base-port %d"
-                .formatted(nodeCount, groupCount, basePort));
+            "start --nodes %d --groups %d --base-port %d%s"
+                .formatted(nodeCount, groupCount, basePort, heapOption));
     environment.put("FLOTILLA_BOOTSTRAP", status.get("bootstrap_servers").asString());
     environment.put("FLOTILLA_ADMIN", status.get("admin").asString());
   }
@@ -95,6 +101,11 @@ final class TestCluster implements AutoCloseable {
   TestProcess startCommand(String arguments) throws IOException {
     List<String> command = new ArrayList<>(List.of(launcher));
     command.addAll(List.of(arguments.split(" ")));
+    if (arguments.startsWith("server ")) {
+      // The default heap is a quarter of the memory.
+      String options = environment.getOrDefault("FLOTILLA_JAVA_OPTIONS", "");
+      command.addAll(0, List.of("env", "FLOTILLA_JAVA_OPTIONS=-Xmx256m " + options));
+    }
     return startProcess(command);
   }
 
