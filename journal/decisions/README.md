@@ -113,5 +113,6 @@ Each entry has the problem, the options with their measurements, and what failed
 - [Fuzzing the parsers](fuzzing.md)
 - [A model of handoff, adoption and release](handoff-model.md)
 - [The simulated disk's fault model](simulated-disk.md)
+- [CI on eight cores](ci-on-eight-cores.md)
 - [System tests on pytest, and a parallel CI](system-tests-on-pytest.md)
 - [The packages of the node, and its services](packages-of-the-node.md)

@@ -3,7 +3,7 @@
 import os
 import subprocess
 
-from harness.promise import mark_ci, mark_slow, mark_timed
+from harness.promise import mark_slow, mark_timed
 from harness.support import LAUNCHER, ROOT_DIRECTORY, check_condition
 
 
@@ -17,7 +17,7 @@ def run_audit(directory, *flags):
     check_condition(result.returncode == 0, f"exit_status={result.returncode}: {failures}")
 
 
-@mark_ci
+@mark_slow
 @mark_timed
 def test_each_fault(directory):
     run_audit(directory, "--seed=1", "--duration=0", "--base-port=25000")
