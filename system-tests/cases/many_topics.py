@@ -66,7 +66,7 @@ def check_idle_cluster(cluster, group_count, partition_count, **fields):
 @mark_slow
 @mark_timed
 def test_many_topics_in_many_groups(cluster):
-    """The planner counts 210 MiB of each heap of 2 GiB for these groups and partitions."""
+    """The planner counts 450 MiB of each heap of 2 GiB for these groups and partitions."""
     check_idle_cluster(cluster, 200, 60_000)
 
 
@@ -97,7 +97,7 @@ def test_list_of_long_names(cluster):
 @mark_slow
 def test_new_node_beside_long_names(cluster):
     """320,000 names have 249 random characters each, or 20 in a control run."""
-    cluster.heap_mb, cluster.java_options = 2048, "-XX:ActiveProcessorCount=4"
+    cluster.heap_mb, cluster.java_options = 2432, "-XX:ActiveProcessorCount=4"
     cluster.initialize(3, 1)
     length = 20 if cluster.is_control else MAX_NAME_CHARACTERS
     names = [secrets.token_urlsafe(length)[:length] for _ in range(320_000)]
@@ -127,7 +127,7 @@ def test_long_names_beyond_small_heap(cluster):
     cluster.wait_until_healthy()
     for node_id in cluster.nodes:
         listing = cluster.run_command("topic list --json", node_ids=[node_id])
-        check_equal(len(json.loads(listing)["topics"]), 70_000)
+        check_equal(len(json.loads(listing)["topics"]), 30_000)
     cluster.kill_nodes(list(cluster.nodes))
     cluster.start_nodes(list(cluster.nodes))
     cluster.wait_until_healthy()

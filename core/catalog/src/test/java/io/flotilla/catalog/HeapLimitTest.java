@@ -23,7 +23,7 @@ class HeapLimitTest {
   @BeforeEach
   void createCluster() throws IOException {
     cluster = FakeCluster.create(/* seed= */ 1, /* nodeCount= */ 6, /* groupCount= */ 2);
-    cluster.getNode(5).maxHeapBytes = (512 << 10) + (FakeCluster.PARTITION_COUNT + 1500) * 1280L;
+    cluster.getNode(5).maxHeapBytes = (512 << 10) + (FakeCluster.PARTITION_COUNT + 1500) * 3328L;
     cluster.runFor(Duration.ofSeconds(1));
   }
 
@@ -44,7 +44,7 @@ class HeapLimitTest {
     assertRefused(new AdminRequest.CreateTopics("a", List.of(name), 1500), "text_bytes=217");
     cluster.execute(
         new AdminRequest.CreateTopics("b", List.of(name), 1490), AdminResponse.TopicList.class);
-    assertRefused(new AdminRequest.CreateTopics("c", List.of("v"), 10), "limit=8");
+    assertRefused(new AdminRequest.CreateTopics("c", List.of("v"), 10), "limit=9");
 
     Map<String, String> settings =
         Map.of("leader.replication.throttled.replicas", "0:1,".repeat(1000) + "0:1");
@@ -93,7 +93,7 @@ class HeapLimitTest {
   @Test
   void refusesResizeBeyondHeapButNotOneThatRelievesIt() {
     assertRefused(
-        cluster.createSubmission(new OperationSpec.Resize(20, List.of())), "node 5", "heap_bytes");
+        cluster.createSubmission(new OperationSpec.Resize(40, List.of())), "node 5", "heap_bytes");
 
     cluster.getNode(5).maxHeapBytes = 1;
     cluster.runFor(Duration.ofSeconds(1));
@@ -129,6 +129,21 @@ class HeapLimitTest {
 
     cluster.getNode(newNodeId).maxHeapBytes = 1400 << 10;
     cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.listVoterNodeIds(2)).containsExactly(5, 6, 7);
+  }
+
+  /** Release 0.4 has accepted 1,500 partitions for heaps of this size. */
+  @Test
+  void replacementMayExceedHeapByPartitionsAsFarAsRunningNodesDo() throws IOException {
+    cluster.execute(
+        new AdminRequest.CreateTopics("a", List.of("u"), 1500), AdminResponse.TopicList.class);
+    cluster.addNodes(1);
+    long heapBytes = (512 << 10) + (FakeCluster.PARTITION_COUNT + 1500) * 1280L;
+    IntStream.rangeClosed(1, 7).forEach(nodeId -> cluster.getNode(nodeId).maxHeapBytes = heapBytes);
+    cluster.getNode(4).kill();
+
+    cluster.runFor(Duration.ofMinutes(16));
+
     assertThat(cluster.listVoterNodeIds(2)).containsExactly(5, 6, 7);
   }
 

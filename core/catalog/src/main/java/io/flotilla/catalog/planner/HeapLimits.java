@@ -24,7 +24,13 @@ public final class HeapLimits {
   /** Every node has the topic and the route of each partition. */
   private static final long CLUSTER_PARTITION_BYTES = 512;
 
-  private static final long HOSTED_PARTITION_BYTES = 1536;
+  /**
+   * A partition with one segment takes about 2 KiB in all, so partitions get a third of the heap
+   * (journal/bugs/0.5/heap-of-partitions-with-records.md).
+   */
+  private static final long HOSTED_PARTITION_BYTES = 5632;
+
+  private static final long RELEASE_0_4_HOSTED_PARTITION_BYTES = 1536;
   private static final long REPLICA_BYTES = 512 << 10;
   private static final String REMEDY = "add nodes, or give them larger heaps";
 
@@ -126,8 +132,9 @@ public final class HeapLimits {
 
   /**
    * Returns the highest estimate that replicas may give each node that has reported its heap.
-   * Release 0.4 did not count names and settings, so running nodes can exceed their heap by that
-   * part of the estimate. A node with at least such a heap may exceed its own as far.
+   * Release 0.4 did not count names and settings, and less for a partition, so running nodes can
+   * exceed their heap by those parts of the estimate. A node with at least such a heap may exceed
+   * its own as far.
    */
   private static Map<Integer, Long> computeLimits(
       CatalogState state, Measurements measurements, Map<Integer, Long> currentBytes) {
@@ -147,7 +154,9 @@ public final class HeapLimits {
         long provenBytes =
             highestBytesByHeap.headMap(heapBytes, /* inclusive= */ true).values().stream()
                 .reduce(heapBytes, Math::max);
-        limitsByNode.put(nodeId, Math.min(provenBytes, heapBytes + textHeapBytes));
+        long formerLimitBytes =
+            heapBytes * HOSTED_PARTITION_BYTES / RELEASE_0_4_HOSTED_PARTITION_BYTES + textHeapBytes;
+        limitsByNode.put(nodeId, Math.min(provenBytes, formerLimitBytes));
       }
     }
     return limitsByNode;
