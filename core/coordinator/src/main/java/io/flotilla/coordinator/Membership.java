@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rebalance protocol of one group. Members, the generation and assignments are stored, so a
@@ -92,7 +93,7 @@ final class Membership {
   void joinGroup(
       String memberId, JoinRequest request, Consumer<GroupResult<JoinResponse>> responder) {
     Member previous = group.findMember(request.identity());
-    if (!isCompatible(request, previous == null ? memberId : previous.getMemberId())) {
+    if (!isCompatible(request, previous)) {
       responder.accept(GroupResult.createFailure(GroupError.INCONSISTENT_GROUP_PROTOCOL));
       return;
     }
@@ -338,14 +339,10 @@ final class Membership {
     return group.getSummary().phase();
   }
 
-  private boolean isCompatible(JoinRequest request, String replacedMemberId) {
-    List<Member> others =
-        group.getMembers().stream()
-            .filter(member -> !member.getMemberId().equals(replacedMemberId))
-            .toList();
-    return others.isEmpty()
+  private boolean isCompatible(JoinRequest request, @Nullable Member previous) {
+    return group.getMembers().size() == (previous == null ? 0 : 1)
         || (request.protocolType().equals(group.getSummary().protocolType())
-            && !Protocols.listCommonNames(request.profile(), others.stream()).isEmpty());
+            && !group.listCommonProtocolNames(request.profile(), previous).isEmpty());
   }
 
   /**
@@ -460,7 +457,7 @@ final class Membership {
         GroupPhase.COMPLETING_REBALANCE,
         summary.generation() + 1,
         summary.protocolType(),
-        Protocols.selectProtocol(group.getMembers()),
+        Protocols.selectProtocol(group),
         joinWaiters.containsKey(summary.leaderId())
             ? summary.leaderId()
             : joinWaiters.keySet().iterator().next());

@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares and selects the assignment protocols of a group's members. */
@@ -39,17 +38,11 @@ final class Protocols {
     return profile.protocols().stream().map(Protocol::name).toList();
   }
 
-  /** Returns the protocols of {@code profile} that all of {@code others} support. */
-  static List<String> listCommonNames(MemberProfile profile, Stream<Member> others) {
-    Set<String> common = new HashSet<>(listNames(profile));
-    others.forEach(member -> common.retainAll(listNames(member.profile())));
-    return listNames(profile).stream().filter(common::contains).toList();
-  }
-
-  /** Returns the common protocol that most members prefer. {@code members} is not empty. */
-  static String selectProtocol(Collection<Member> members) {
+  /** Returns the common protocol that most members prefer. {@code group} has members. */
+  static String selectProtocol(StoredGroup group) {
+    Collection<Member> members = group.getMembers();
     List<String> candidates =
-        listCommonNames(members.iterator().next().profile(), members.stream());
+        group.listCommonProtocolNames(members.iterator().next().profile(), /* excluded= */ null);
     List<String> votes =
         members.stream()
             .flatMap(

@@ -15,6 +15,7 @@ import io.flotilla.coordinator.GroupRecord.Member;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,10 @@ final class StoredGroup {
 
   private final Map<String, Member> members = new LinkedHashMap<>();
   private final Map<String, Member> membersByInstanceId = new HashMap<>();
+
+  /** Spares each JoinGroup a scan of all members. */
+  private final Map<String, Integer> memberCountsByProtocolName = new HashMap<>();
+
   private final OffsetTable offsets;
   private Header header;
   private long sizeBytes = GROUP_BYTES;
@@ -119,6 +124,18 @@ final class StoredGroup {
 
   Collection<Member> getMembers() {
     return members.values();
+  }
+
+  /** Returns the protocols of {@code profile} that all members but {@code excluded} support. */
+  List<String> listCommonProtocolNames(MemberProfile profile, @Nullable Member excluded) {
+    List<String> excludedNames =
+        excluded == null ? List.of() : Protocols.listNames(excluded.profile());
+    return Protocols.listNames(profile).stream()
+        .filter(
+            name ->
+                members.size() - memberCountsByProtocolName.getOrDefault(name, 0)
+                    == (excluded == null || excludedNames.contains(name) ? 0 : 1))
+        .toList();
   }
 
   OffsetTable getOffsets() {
@@ -216,7 +233,11 @@ final class StoredGroup {
                 summary, header.lastActiveMillis(), /* idleMillis= */ 0, header.partitionIdLimit());
       }
     }
-    sizeBytes += estimateBytes(member) - estimateBytes(members.put(member.getMemberId(), member));
+    Member replaced = members.put(member.getMemberId(), member);
+    countMember(member, 1);
+    if (replaced != null) {
+      countMember(replaced, -1);
+    }
     if (member.identity().instanceId() != null) {
       membersByInstanceId.put(member.identity().instanceId(), member);
     }
@@ -225,8 +246,15 @@ final class StoredGroup {
   private void removeMember(String memberId) {
     Member member = members.remove(memberId);
     if (member != null) {
-      sizeBytes -= estimateBytes(member);
+      countMember(member, -1);
       membersByInstanceId.remove(member.identity().instanceId());
+    }
+  }
+
+  private void countMember(Member member, int delta) {
+    sizeBytes += delta * estimateBytes(member);
+    for (String name : new HashSet<>(Protocols.listNames(member.profile()))) {
+      memberCountsByProtocolName.merge(name, delta, (a, b) -> a + b == 0 ? null : a + b);
     }
   }
 }

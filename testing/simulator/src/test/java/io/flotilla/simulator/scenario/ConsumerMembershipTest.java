@@ -188,6 +188,23 @@ final class ConsumerMembershipTest {
         .isEqualTo(GroupError.INCONSISTENT_GROUP_PROTOCOL);
   }
 
+  @Test
+  void formerProtocolsOfMemberDoNotCount() {
+    var first = consumers.startJoin(NO_MEMBER, "sticky", "range", "range");
+    var second = consumers.startJoin(NO_MEMBER, "range");
+    cluster.waitForResult(first);
+    var member = new MemberIdentity(cluster.waitForResult(second).value().memberId(), null);
+    assertThat(cluster.waitForResult(consumers.startJoin(member, "roundrobin")).error())
+        .isEqualTo(GroupError.INCONSISTENT_GROUP_PROTOCOL);
+
+    var rejoin = consumers.startJoin(member, "sticky");
+    cluster.runFor(ofMillis(200));
+    assertThat(cluster.waitForResult(consumers.startJoin(NO_MEMBER, "range")).error())
+        .isEqualTo(GroupError.INCONSISTENT_GROUP_PROTOCOL);
+    assertThat(cluster.waitForResult(rejoin).value().group().summary().protocolName())
+        .isEqualTo("sticky");
+  }
+
   private JoinResponse rejoinGroup(MemberIdentity member) {
     return cluster.waitForResult(consumers.startJoin(member, "range")).value();
   }

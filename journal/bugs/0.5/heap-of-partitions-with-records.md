@@ -1,0 +1,23 @@
+# All nodes ran out of heap below the limit of partitions
+
+Found by a model that tested the limits.
+
+**Symptom.** Three nodes with 256 MiB accepted 124,000 partitions, 95% of their limit. When 96,000 of them had one record of 5 bytes, all three exited with `OutOfMemoryError`, and one did so again after a restart.
+
+**Cause.** The [costs of `HeapLimits`](../0.2/heap-limits.md) were measured with empty partitions. With its first segment, which can be neither refused nor merged, a partition takes about
+2 KiB. That was also its whole share, so partitions alone could fill the heap, beside the budgets of producers and consumer groups. Those two, at 85% of their limits, took about 120 MiB in another run.
+
+**Fix.** A partition of a node's own groups counts 6 KiB instead of 2, so partitions with one segment get a third of the heap.
+The rule that lets a replacement exceed its heap as far as running nodes do now covers this difference too, or an upgraded cluster could not replace a node.
+
+| Option | Result |
+| --- | --- |
+| Count 4 KiB | Not built. Half of the heap and those 120 MiB leave nothing for requests |
+| Refuse a partition's first append when the heap is short | Not built. The producer cannot fix that, and the operator would learn of it only under load |
+| Count 6 KiB | Chosen. At the limit, with a record in each partition, no node needed a full collection, also in a restart. With pairs and groups at their limits too, 150 MiB were live, no node exited, and each had 10 to 16 full collections of about 0.5 s |
+
+**Cost.** A heap holds a third as many partitions of its own groups: 43,000 at 256 MiB, and 174,000 at 1 GiB. A cluster above that keeps running, and is refused new partitions until it has larger heaps or more nodes.
+It is as exposed to the exit as before.
+
+**Tests.** `HeapLimitTest`, and the cases `combined_limits.one_record_per_partition` and `.partitions_producers_and_groups`. Two cases of `many_topics` follow the new limit: one expects
+its refusal after 30,000 topics instead of 70,000, and one needs 2,432 MiB instead of 2,048 for the same 320,000 topics.
