@@ -3,7 +3,7 @@
 import collections
 
 from harness.drivers import start_client_library
-from harness.promise import check_equal, mark_expected_failure
+from harness.promise import check_equal
 from harness.support import start_thread, wait_until
 
 BURST_RECORD_COUNT = 2000
@@ -21,7 +21,6 @@ def create_lines():
     return [f"{index:05}".ljust(RECORD_BYTES, "x") for index in range(BURST_RECORD_COUNT)]
 
 
-@mark_expected_failure
 def test_library_burst_after_first_append(cluster):
     create_limited_topic(cluster)
     arguments = cluster.get_bootstrap(), "auth", 8000
@@ -36,7 +35,6 @@ def test_library_burst_after_first_append(cluster):
     check_equal(dict(failures), {})
 
 
-@mark_expected_failure
 def test_command_burst_after_first_line(cluster):
     create_limited_topic(cluster)
     process = cluster.start_command("append auth")

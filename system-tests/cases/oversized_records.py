@@ -1,13 +1,12 @@
 """The client library refuses a record above max.message.bytes, and stores the later ones."""
 
 from harness.drivers import start_client_library
-from harness.promise import check_equal, mark_expected_failure
+from harness.promise import check_equal
 
 RECORD_COUNT = 500
 OVERSIZED_INDEX = 5
 
 
-@mark_expected_failure
 def test_appends_behind_oversized_record(cluster):
     """One record has 70,000 bytes, and the others 100. In a control run all have 100."""
     cluster.initialize(1, 1)

@@ -1,10 +1,14 @@
-# The client library still fails valid records under a low message limit (open)
+# The client library failed valid records under a low message limit
 
 **Found by** a model-made test of the library's division of refused batches, on real processes.
 
-| Symptom | Cause, from the code | Left to try |
+| Symptom | Cause | Fix |
 | --- | --- | --- |
-| With two oversized batches in flight, nothing is stored until the timeout | `ProduceErrors.deferRefusal` remembers one sequence, so the two defer each other, and the library never sees `MESSAGE_TOO_LARGE` | Defer no refusal for this library, which does not need it |
-| One oversized record fails the valid ones behind it | `PartitionQueue.failWindow` fails every batch of the window | Return the refused batches behind the first to the queue |
+| With two oversized batches in flight, nothing was stored until the timeout | `ProduceErrors.deferRefusal` remembered one sequence, so the two deferred each other, and the library never saw `MESSAGE_TOO_LARGE` | It remembers five, the window of an idempotent producer |
+| One oversized record failed the valid ones behind it | `PartitionQueue.failWindow` failed every batch of the window | If all batches were definitely refused, only that record fails, and the others are sent again with its sequence |
 
-**Tests.** The cases of `deferred_refusals` and `oversized_records` are expected to fail.
+**Not built.** Deferring no refusal for this library would save a backoff, but leave the fault for every other client that repeats several batches at once.
+
+**Cost.** Each halving of a batch, and each oversized record, takes one more round trip and a backoff of at least 10 ms.
+
+**Tests.** `ProduceErrorsTest.retryOfEachPipelinedBatchGetsItsDeferredRefusal`, `ProducerTest.refusesOnlyTheOversizedRecords`, and the cases of `deferred_refusals` and `oversized_records`.

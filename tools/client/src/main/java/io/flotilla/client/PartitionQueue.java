@@ -119,10 +119,7 @@ final class PartitionQueue {
     }
     // Behind a failed batch, any error may be a consequence of the gap in the sequence.
     failurePermanent |= !TransientException.isRetriable(error) && batch.equals(window.peekFirst());
-    batchTooLarge |=
-        error == Errors.MESSAGE_TOO_LARGE
-            && batch.equals(window.peekFirst())
-            && batch.getAppends().size() > 1;
+    batchTooLarge |= error == Errors.MESSAGE_TOO_LARGE && batch.equals(window.peekFirst());
     // A recreated topic has never had the sequence, and reports a gap.
     producerExpired |=
         (error == Errors.UNKNOWN_PRODUCER_ID || error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER)
@@ -257,8 +254,13 @@ final class PartitionQueue {
       startNextEpoch();
       resumeSending();
     } else if (batchTooLarge && window.stream().allMatch(ProduceBatch::isRefused)) {
-      maxBatchBytes = window.getFirst().getRecordBytes() / 2;
+      ProduceBatch oversized = window.getFirst();
       dissolveRefusedBatches();
+      if (oversized.getAppends().size() > 1) {
+        maxBatchBytes = oversized.getRecordBytes() / 2;
+      } else {
+        waitingAppends.remove().complete(new AppendResult.Refused(reason));
+      }
       resumeSending();
     } else if (failurePermanent) {
       failWindow(reason);

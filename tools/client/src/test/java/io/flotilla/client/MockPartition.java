@@ -19,11 +19,15 @@ final class MockPartition {
   int leaderEpoch = 1;
   long startOffset;
   long endOffset;
+  int maxBatchBytes = Integer.MAX_VALUE;
 
   ProduceResponseData.PartitionProduceResponse appendBatch(MemoryRecords records) {
     var result = new ProduceResponseData.PartitionProduceResponse();
     var batch = records.batches().iterator().next();
     batch.ensureValid();
+    if (batch.sizeInBytes() > maxBatchBytes) {
+      return result.setErrorCode(Errors.MESSAGE_TOO_LARGE.code());
+    }
     List<RecordBatch> retained =
         batches.reversed().stream()
             .filter(

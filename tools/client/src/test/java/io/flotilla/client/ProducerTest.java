@@ -235,6 +235,27 @@ final class ProducerTest extends ClientFixture {
   }
 
   @Test
+  @SuppressWarnings("SynchronizeOnNonFinalField") // cluster is assigned once per test.
+  void refusesOnlyTheOversizedRecords() {
+    List<String> values =
+        IntStream.range(0, 500)
+            .mapToObj(index -> index % 100 == 5 ? "x".repeat(2_000) : "value-" + index)
+            .toList();
+    List<CompletableFuture<AppendResult>> results;
+    synchronized (cluster) { // No request is answered meanwhile.
+      cluster.getPartition(0).maxBatchBytes = 1_000;
+      results = values.stream().map(value -> appendValue(0, value)).toList();
+    }
+    for (int index = 0; index < values.size(); index++) {
+      assertThat(results.get(index).join())
+          .isInstanceOf(
+              index % 100 == 5 ? AppendResult.Refused.class : AppendResult.Acknowledged.class);
+    }
+    assertThat(cluster.listValues(0))
+        .isEqualTo(values.stream().filter(value -> value.startsWith("value")).toList());
+  }
+
+  @Test
   void resendsUnderANewEpochAfterItsStateHasExpired() {
     assertAppendedAt(0, "first");
     cluster.produceFaults =

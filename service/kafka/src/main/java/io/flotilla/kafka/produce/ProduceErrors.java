@@ -1,5 +1,6 @@
 package io.flotilla.kafka.produce;
 
+import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.log.ClusterView;
@@ -37,6 +38,9 @@ final class ProduceErrors {
 
   private static final int NO_SEQUENCE = -1;
 
+  /** An idempotent producer has at most this many batches of a partition in flight. */
+  private static final int MAX_DEFERRED_COUNT = 5;
+
   /** Has the name, because a client keeps its sequences when a topic is recreated. */
   private record Key(String topicName, int partitionIndex, long producerId) {}
 
@@ -55,8 +59,8 @@ final class ProduceErrors {
 
     long failureNanos;
 
-    /** The first sequence of the batch whose permanent refusal is deferred. */
-    int deferredSequence = NO_SEQUENCE;
+    /** The first sequences of the latest batches whose permanent refusals are deferred. */
+    List<Integer> deferredSequences = List.of();
 
     /** The partition in which every outcome since {@link #gapStartNanos} was a sequence gap. */
     int gapPartitionId = TopicLookup.NO_PARTITION;
@@ -69,7 +73,7 @@ final class ProduceErrors {
 
     boolean hasFailure() {
       return failedSequence != NO_SEQUENCE
-          || deferredSequence != NO_SEQUENCE
+          || !deferredSequences.isEmpty()
           || gapPartitionId != TopicLookup.NO_PARTITION;
     }
   }
@@ -182,10 +186,16 @@ final class ProduceErrors {
     if (append.baseSequence <= 0 || append.hasRetriableError() || isSplit) {
       return;
     }
-    if (history.deferredSequence == append.baseSequence) {
-      history.deferredSequence = NO_SEQUENCE;
-    } else if (histories.size() < MAX_HISTORY_COUNT && TopicLookup.isValidName(append.topicName)) {
-      history.deferredSequence = append.baseSequence;
+    List<Integer> sequences = new ArrayList<>(history.deferredSequences);
+    history.deferredSequences = sequences;
+    boolean isRetry = sequences.remove(Integer.valueOf(append.baseSequence));
+    if (!isRetry
+        && histories.size() < MAX_HISTORY_COUNT
+        && TopicLookup.isValidName(append.topicName)) {
+      if (sequences.size() == MAX_DEFERRED_COUNT) {
+        sequences.removeFirst();
+      }
+      sequences.add(append.baseSequence);
       append.errorMessage =
           "A retry will fail with %s: %s".formatted(append.error, append.errorMessage);
       append.error = Errors.NOT_ENOUGH_REPLICAS;

@@ -1,5 +1,6 @@
 package io.flotilla.kafka.produce;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.common.log.LogError;
@@ -29,6 +30,19 @@ class ProduceErrorsTest {
     assertThat(isGapPermanent(1, 7, 0, 150)).isFalse();
     assertThat(isGapPermanent(1, 7, 1, 300)).isFalse();
     assertThat(isGapPermanent(1, 7, 1, 400)).isTrue();
+  }
+
+  @Test
+  void retryOfEachPipelinedBatchGetsItsDeferredRefusal() {
+    for (Errors expectedError : List.of(Errors.NOT_ENOUGH_REPLICAS, Errors.MESSAGE_TOO_LARGE)) {
+      for (int baseSequence = 1; baseSequence <= 5; baseSequence++) {
+        PartitionAppend append = createAppend(1, 7, LogError.NONE);
+        append.submitted = false;
+        append.baseSequence = baseSequence;
+        append.error = Errors.MESSAGE_TOO_LARGE;
+        assertThat(adaptError(append, 0)).isEqualTo(expectedError);
+      }
+    }
   }
 
   private boolean isGapPermanent(
