@@ -1,5 +1,8 @@
 package io.flotilla.kafka;
 
+import static org.assertj.core.api.Assertions.tuple;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.io.ByteArrayOutputStream;
 import static io.flotilla.kafka.TestBatches.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -55,6 +58,61 @@ class QuotaTest {
 
     servers.cluster.setAccessPolicy(AccessPolicy.EMPTY);
     assertThat(successor.receiveResponse(ProduceResponseData.class).throttleTimeMs()).isZero();
+  }
+
+  /** The FIN is behind a full receive buffer if the client has sent many requests. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2_000})
+  void abandonedRequestsUseNoQuota(int requestCount) throws Exception {
+    RawClient client = sendThrottledRequests(requestCount, (short) -1);
+    client.close();
+    RawClient successor = servers.connectClient();
+    successor.sendRequest(TestRequests.createProduce("auth", 0, createBatch(10)), 11);
+    servers.cluster.setAccessPolicy(AccessPolicy.EMPTY);
+    assertThat(successor.receiveAppendResult().errorCode()).isZero();
+    await().until(() -> servers.listClientUsage().getFirst().connectionCount() == 1);
+    assertThat(servers.cluster.getEndOffset(topic.partitionIds()[1])).isZero();
+  }
+
+  @Test
+  void waitingClientGetsTheResponsesOfItsThrottledRequests() throws Exception {
+    RawClient client = sendThrottledRequests(100, (short) -1);
+    servers.cluster.setAccessPolicy(AccessPolicy.EMPTY);
+    for (int offset = 0; offset < 100; offset++) {
+      assertThat(client.receiveAppendResult().baseOffset()).isEqualTo(offset);
+    }
+  }
+
+  @Test
+  void throttledRequestsWithoutAcksOutliveTheirConnection() throws Exception {
+    sendThrottledRequests(3, (short) 0).close();
+    servers.cluster.setAccessPolicy(AccessPolicy.EMPTY);
+    await().until(() -> servers.cluster.getEndOffset(topic.partitionIds()[1]) == 3);
+  }
+
+  /** Returns a client whose requests for partition 1 have waited for its quota. */
+  private RawClient sendThrottledRequests(int requestCount, short acks) throws Exception {
+    setQuota("test", QuotaKey.PRODUCER_BYTE_RATE, 100);
+    RawClient client = servers.connectClient();
+    var produce = TestRequests.createProduce("auth", 0, createBatch(100_000));
+    await().until(() -> client.call(produce, 11, ProduceResponseData.class).throttleTimeMs() > 0);
+    var requests = new ByteArrayOutputStream();
+    var request = TestRequests.createProduce("auth", 1, createBatch(10_000)).setAcks(acks);
+    for (int i = 0; i < requestCount; i++) {
+      requests.write(client.prepareRequest(request, 11));
+    }
+    client.sendInBackground(requests.toByteArray());
+    await().during(Duration.ofSeconds(1)).until(() -> !client.hasInput());
+    return client;
+  }
+
+  @Test
+  void refusedBatchesDoNotCountAsProducedBytes() throws IOException {
+    servers.connectClient("accepted").appendBatch("auth", 0, createBatch(10));
+    servers.connectClient("refused").appendBatch("auth", 2, createBatch(1_000));
+    assertThat(servers.listClientUsage())
+        .extracting(usage -> usage.client().clientId(), usage -> usage.producedBytesPerSecond() > 0)
+        .containsExactly(tuple("accepted", true), tuple("refused", false));
   }
 
   @Test

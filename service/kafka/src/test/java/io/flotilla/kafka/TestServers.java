@@ -1,5 +1,8 @@
 package io.flotilla.kafka;
 
+import java.util.concurrent.CompletableFuture;
+import io.flotilla.common.quota.ClientRanking;
+import io.flotilla.common.quota.ClientUsage;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.ClusterView.Broker;
 import io.flotilla.kafka.api.ApiLimits;
@@ -67,6 +70,15 @@ final class TestServers implements AutoCloseable {
 
   void stopServer(int nodeId) {
     servers.get(nodeId - 1).close();
+  }
+
+  /** Returns the usage of node 1 by client ID. */
+  List<ClientUsage> listClientUsage() {
+    var usage = new CompletableFuture<List<ClientUsage>>();
+    var ranking =
+        new ClientRanking(List.of(ClientRanking.Field.CLIENT_ID), ClientRanking.Order.BYTES, 10);
+    servers.getFirst().rankClients(ranking, usage::complete);
+    return usage.join();
   }
 
   int getPort(int nodeId) {

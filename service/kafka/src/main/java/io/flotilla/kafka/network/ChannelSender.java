@@ -188,8 +188,8 @@ public final class ChannelSender implements RequestSender {
       probe = ConnectionProbe.sendProbe(channel, response.firstByte());
     }
     // A failed write closes the channel.
-    EpollTcpInfo socket = channel.isActive() ? channel.tcpInfo() : null;
-    if (socket == null || socket.state() != TCP_ESTABLISHED) {
+    EpollTcpInfo socket = findEstablishedSocket();
+    if (socket == null) {
       completeChecks(false);
     } else if (probe == null && acknowledgment != null && acknowledgment.isValid()) {
       completeChecks(true);
@@ -208,6 +208,12 @@ public final class ChannelSender implements RequestSender {
           () -> pollConnection(Math.min(2 * nextIntervalMillis, MAX_POLL_INTERVAL_MILLIS));
       var _ = channel.eventLoop().schedule(poll, nextIntervalMillis, MILLISECONDS);
     }
+  }
+
+  /** Returns null if either end has closed the connection. Event loop only. */
+  @Nullable EpollTcpInfo findEstablishedSocket() {
+    EpollTcpInfo socket = channel.isActive() ? channel.tcpInfo() : null;
+    return socket != null && socket.state() == TCP_ESTABLISHED ? socket : null;
   }
 
   private void completeChecks(boolean waiting) {

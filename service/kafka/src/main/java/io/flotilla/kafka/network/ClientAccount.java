@@ -141,11 +141,15 @@ public final class ClientAccount {
     addCount(Counter.REQUESTS, 1);
     quotas.chargeUnits(QuotaKey.REQUEST_RATE, 1);
     if (api == Api.PRODUCE) {
-      addCount(Counter.PRODUCED_BYTES, requestBytes);
       quotas.chargeUnits(QuotaKey.PRODUCER_BYTE_RATE, requestBytes);
     } else {
       turnBytes += REQUEST_COST_BYTES + requestBytes;
     }
+  }
+
+  /** Counts the batches of a Produce request that are acknowledged. */
+  public void recordProducedBytes(long batchBytes) {
+    addCount(Counter.PRODUCED_BYTES, batchBytes);
   }
 
   /** Charges a response, and returns its {@code throttle_time_ms}. */

@@ -1,5 +1,6 @@
 package io.flotilla.kafka.network;
 
+import io.flotilla.common.quota.QuotaKey;
 import io.flotilla.common.log.PollMemory;
 import io.flotilla.common.log.RequestSender;
 import io.flotilla.common.quota.ClientIdentity;
@@ -29,6 +30,9 @@ import org.slf4j.LoggerFactory;
 public final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
   private static final long RECENT_RESPONSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A check can take the 40 ms of a delayed acknowledgment, so shorter waits have none. */
+  private static final long MIN_CHECKED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final Channel channel;
   private final ConnectionGroup group;
@@ -68,8 +72,14 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** The time of the last response before the oldest unprocessed input, or of the acceptance. */
   private long previousResponseNanos = System.nanoTime();
 
-  /** Whether the frame at the front has been admitted, and has asked for a reservation. */
+  /** Whether the frame at the front has been admitted, and awaits a reservation or a check. */
   private boolean memoryRequested;
+
+  /** Whether the frame at the front has waited for a quota, and since when. */
+  private boolean throttled;
+
+  private long throttleStartNanos;
+  private boolean waitingForQuota;
 
   private boolean serviceScheduled;
   private boolean inputShutDown;
@@ -288,11 +298,14 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         .backdateRequest(previousResponseNanos);
   }
 
-  private ChannelSender createSender(int timeoutMillis, boolean needsProbe) {
+  private ChannelSender.PendingResponse createPendingResponse(boolean needsProbe) {
     // The length of a response below 16 MiB begins with 0.
-    var response =
-        new ChannelSender.PendingResponse(
-            (byte) 0, () -> responses.getEntryCount() == 0 && !responses.isBlocked(), needsProbe);
+    return new ChannelSender.PendingResponse(
+        (byte) 0, () -> responses.getEntryCount() == 0 && !responses.isBlocked(), needsProbe);
+  }
+
+  private ChannelSender createSender(int timeoutMillis, boolean needsProbe) {
+    ChannelSender.PendingResponse response = createPendingResponse(needsProbe);
     return new ChannelSender(
             channel, response, group.stalls, group.nodeThread, requestArrivalNanos, timeoutMillis)
         .requireAccess(access)
@@ -443,13 +456,18 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Returns whether only requests remain that an overload delays, and that need a response. */
+  /** Returns whether only requests remain that an overload or a quota delays, and that need a response. */
   private boolean isAbandoned() {
     return responses.getEntryCount() == 0
         && !responses.isBlocked()
         && (memoryRequested
             || processor.isWaitingForMemory()
-            || (appendAdmission.isWaiting() && input.findProduceTimeoutMillis() > 0));
+            || (waitingForQuota && input.findApi() == Api.FETCH)
+            || ((waitingForQuota || appendAdmission.isWaiting()) && isProduceAwaitingResponse()));
+  }
+
+  private boolean isProduceAwaitingResponse() {
+    return input.findApi() == Api.PRODUCE && input.findProduceTimeoutMillis() > 0;
   }
 
   void startDrain(DuplexChannel duplexChannel) {
@@ -480,6 +498,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private void processRequests() {
     while (!closed && !isHandoverDue() && input.hasCompleteFrame() && tryAdmitFrame()) {
       requestArrivalNanos = inputArrivalNanos;
+      throttled = false;
       account.recordRequest(input.findApi(), input.getFrameLength());
       processor.processRequest(input.readFrame());
       appendAdmission.endRequest();
@@ -500,11 +519,51 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       memoryRequested = suspensionCount > 0;
     } else if (tryAdmitRequest()) {
       Api api = input.findApi();
-      memoryRequested = api != null && processor.reserveMemory(api, input.getFrameLength());
+      memoryRequested =
+          tryStartSenderCheck()
+              || (api != null && processor.reserveMemory(api, input.getFrameLength()));
     } else {
       return false;
     }
     return !memoryRequested;
+  }
+
+  /**
+   * Probes the client of a Produce request that has waited for a quota while the socket was not
+   * read, because a FIN can be behind a full receive buffer. An abandoned request would use the
+   * quota for which its retry waits. The request holds its bytes of the quota during the check.
+   */
+  private boolean tryStartSenderCheck() {
+    if (!throttled
+        || input.isSmall()
+        || System.nanoTime() - throttleStartNanos < MIN_CHECKED_WAIT_NANOS
+        || !isProduceAwaitingResponse()) {
+      return false;
+    }
+    ClientQuotas quotas = account.getQuotas();
+    int requestBytes = input.getFrameLength();
+    quotas.chargeUnits(QuotaKey.PRODUCER_BYTE_RATE, requestBytes);
+    suspendProcessing();
+    var sender =
+        new ChannelSender(
+            channel,
+            createPendingResponse(/* needsProbe= */ true),
+            group.stalls,
+            group.nodeThread,
+            System.nanoTime(),
+            /* timeoutMillis= */ 0);
+    Runnable finishCheck =
+        () -> {
+          quotas.chargeUnits(QuotaKey.PRODUCER_BYTE_RATE, -requestBytes);
+          // A check also fails without a proof, and a closure can cost a waiting client its records.
+          if (sender.findEstablishedSocket() == null) {
+            close();
+          } else {
+            resumeAtOnce();
+          }
+        };
+    sender.checkWaiting(_ -> submitFromOtherThread(finishCheck));
+    return true;
   }
 
   /** After returning false, the end of the blocking condition services the connection again. */
@@ -520,7 +579,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
     Api api = input.findApi();
     // The user is not known yet, and a client gives a handshake little time.
-    if (api != null && !api.isHandshake() && !account.tryPassQuotas(api, serviceTask)) {
+    waitingForQuota = api != null && !api.isHandshake() && !account.tryPassQuotas(api, serviceTask);
+    if (waitingForQuota) {
+      if (!throttled) {
+        throttled = true;
+        throttleStartNanos = System.nanoTime();
+      }
       return false;
     }
     if (api != Api.PRODUCE) {

@@ -23,6 +23,7 @@ final class PartitionAppend implements LogService.AppendCallback {
   final String topicName;
 
   final int partitionIndex;
+  final int batchBytes;
   int partitionId = TopicLookup.NO_PARTITION;
   byte[] batch;
   BatchRules rules = BatchRules.DEFAULT;
@@ -50,6 +51,7 @@ final class PartitionAppend implements LogService.AppendCallback {
     this.topicName = topicName;
     this.partitionIndex = partitionIndex;
     this.batch = batch;
+    batchBytes = batch.length;
   }
 
   short getErrorCode() {

@@ -143,16 +143,19 @@ final class ProduceOperation extends PipelinedResponse {
   }
 
   private void completeResponse() {
+    long producedBytes = 0;
     for (int i = 0; i < appends.size(); i++) {
       PartitionAppend append = appends.get(i);
-
-      if (acks == 0 && append.hasError()) {
+      if (!append.hasError()) {
+        producedBytes += append.batchBytes;
+      } else if (acks == 0) {
         // Without a response, only a disconnection makes the client refresh its metadata.
         client.connection.closeWithReason(
             "An append with acks=0 failed: partitionId=%d error=%s"
                 .formatted(append.partitionId, append.error));
       }
     }
+    client.connection.getAccount().recordProducedBytes(producedBytes);
     client.connection.completePipelinedResponse(this);
   }
 

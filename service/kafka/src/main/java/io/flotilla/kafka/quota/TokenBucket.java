@@ -23,8 +23,10 @@ final class TokenBucket {
     debtEndNanos = new AtomicLong(nowNanos - BURST_NANOS);
   }
 
+  /** A negative {@code unitCount} reverses an earlier charge. */
   void chargeUnits(long unitCount, long nowNanos) {
-    long costNanos = Math.min(Math.round(unitCount * nanosPerUnit), MAX_DEBT_NANOS);
+    long costNanos =
+        Math.clamp(Math.round(unitCount * nanosPerUnit), -MAX_DEBT_NANOS, MAX_DEBT_NANOS);
     debtEndNanos.updateAndGet(
         endNanos ->
             nowNanos
