@@ -1,5 +1,6 @@
 package io.flotilla.catalog.controller;
 
+import io.flotilla.cluster.protocol.NodeReport;
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
 import io.flotilla.catalog.planner.RefusalException;
@@ -30,6 +31,9 @@ import org.slf4j.LoggerFactory;
 final class MembershipReconciler {
   private static final Logger LOGGER = LoggerFactory.getLogger(MembershipReconciler.class);
 
+  /** What a learner has left to copy, and when that number last changed. */
+  private record CopyProgress(long remainingBytes, long changeNanos) {}
+
   private final ControllerContext context;
   private final NodeMonitor nodes;
   private final StepExecutor steps;
@@ -42,6 +46,9 @@ final class MembershipReconciler {
   /** Why the group's leader last refused each promotion. */
   private final Map<Replacement, String> refusals = new HashMap<>();
 
+  /** Has the refused promotions that are expected to succeed after the learner's catch-up. */
+  private final Map<Replacement, CopyProgress> catchUps = new HashMap<>();
+
   MembershipReconciler(
       ControllerContext context, ReplacementScheduler scheduler, SlowDiskDetector slowDisks) {
     this.slowDisks = slowDisks;
@@ -53,6 +60,14 @@ final class MembershipReconciler {
 
   @Nullable String findRefusal(Replacement replacement) {
     return refusals.get(replacement);
+  }
+
+  /** Returns whether the refusal of {@code replacement} only waits for a copy that advances. */
+  boolean isCatchingUp(Replacement replacement) {
+    CopyProgress progress = catchUps.get(replacement);
+    return progress != null
+        && context.scheduler().getNanoTime() - progress.changeNanos
+            < context.tuning().blockingTimeoutNanos();
   }
 
   void reconcile() {
@@ -68,6 +83,7 @@ final class MembershipReconciler {
       }
     }
     refusals.keySet().retainAll(replacements);
+    catchUps.keySet().retainAll(refusals.keySet());
   }
 
   /**
@@ -160,12 +176,12 @@ final class MembershipReconciler {
     } else if (nodes.findReplica(groupId, incoming) == null) {
       createLearner(group, replacement);
     } else if (!replacement.isAddition() && mayHaveOnlyCopy(groupId, leader, outgoing)) {
-      refusals.put(
+      recordObstacle(
           replacement,
           "node %d can have the only copy of history from a group that has no leader or is being recovered"
               .formatted(outgoing.nodeId()));
     } else if (wouldSlowGroup(leader, replacement)) {
-      refusals.put(
+      recordObstacle(
           replacement,
           "the WAL writes of the learner on node %d exceed slow_disk_threshold, and are far slower than those of node %d; check its disk"
               .formatted(incoming.nodeId(), outgoing.nodeId()));
@@ -178,11 +194,29 @@ final class MembershipReconciler {
           response -> {
             refusals.remove(replacement);
             if (response instanceof GroupResponse.Refused(String reason)) {
-              refusals.put(replacement, reason);
+              recordLeaderRefusal(groupId, replacement, reason);
             }
             return null;
           });
     }
+  }
+
+  private void recordObstacle(Replacement replacement, String reason) {
+    refusals.put(replacement, reason);
+    catchUps.remove(replacement);
+  }
+
+  private void recordLeaderRefusal(int groupId, Replacement replacement, String reason) {
+    NodeReport.Replica learner = nodes.findReplica(groupId, replacement.incoming());
+    if (learner == null || reason.contains(GroupRequest.ReplaceVoter.SLOW_COPY_REASON)) {
+      recordObstacle(replacement, reason);
+      return;
+    }
+    refusals.put(replacement, reason);
+    catchUps.merge(
+        replacement,
+        new CopyProgress(learner.remainingCopyBytes(), context.scheduler().getNanoTime()),
+        (previous, next) -> previous.remainingBytes == next.remainingBytes ? previous : next);
   }
 
   /**

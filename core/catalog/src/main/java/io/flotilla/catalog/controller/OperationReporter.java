@@ -65,11 +65,21 @@ final class OperationReporter {
         progress.bytesTotal(),
         progress.bytesCopied(),
         outcome == null
-            ? callGuarded(() -> findBlockedReason(operation), AdminResponse.Failure::message)
+            ? findGuardedReason(operation, /* includesCatchUps= */ true)
             : outcome.failureReason(),
         handoff == null ? null : Math.max(0, handoff.atMillis() - operation.submittedAtMillis()),
         Math.max(0, endMillis - operation.submittedAtMillis()),
         operation.submittedAtMillis());
+  }
+
+  /** Like the blocked reason of the unfinished {@code operation}, without copies that advance. */
+  @Nullable String findObstacle(CatalogOperation operation) {
+    return findGuardedReason(operation, /* includesCatchUps= */ false);
+  }
+
+  private @Nullable String findGuardedReason(CatalogOperation operation, boolean includesCatchUps) {
+    return callGuarded(
+        () -> findBlockedReason(operation, includesCatchUps), AdminResponse.Failure::message);
   }
 
   Progress measureProgress(CatalogOperation operation) {
@@ -158,7 +168,7 @@ final class OperationReporter {
     return Math.max(0, move.sizeBytes() - replica.remainingCopyBytes());
   }
 
-  private @Nullable String findBlockedReason(CatalogOperation operation) {
+  private @Nullable String findBlockedReason(CatalogOperation operation, boolean includesCatchUps) {
     if (operation.state() == OperationState.PAUSED) {
       return "Paused; continue with 'flotilla operation resume %d'"
           .formatted(operation.operationId());
@@ -187,7 +197,7 @@ final class OperationReporter {
           groupIds.contains(group.groupId())
               || group.configuration().voters().stream()
                   .anyMatch(voter -> plan.replacesVoter(group.groupId(), voter));
-      String reason = involved ? findGroupReason(group, plan) : null;
+      String reason = involved ? findGroupReason(group, plan, includesCatchUps) : null;
       if (reason != null) {
         return "Waiting for %s: %s".formatted(NameFormatter.formatGroup(group.groupId()), reason);
       }
@@ -195,7 +205,7 @@ final class OperationReporter {
     return null;
   }
 
-  private @Nullable String findGroupReason(CatalogGroup group, Plan plan) {
+  private @Nullable String findGroupReason(CatalogGroup group, Plan plan, boolean includesCatchUps) {
     NodeMonitor.Leader leader = context.nodes().findLeader(group.groupId());
     List<Member> downMembers =
         group.listMembers().stream().filter(m -> context.nodes().isDown(m.nodeId())).toList();
@@ -216,7 +226,9 @@ final class OperationReporter {
       String refusal =
           downMembers.contains(replacement.incoming())
               ? "it is down"
-              : membership.findRefusal(replacement);
+              : includesCatchUps || !membership.isCatchingUp(replacement)
+                  ? membership.findRefusal(replacement)
+                  : null;
       if (refusal != null && replacement.isAddition()) {
         return "node %d cannot become a voter yet: %s"
             .formatted(replacement.incoming().nodeId(), refusal);

@@ -377,7 +377,7 @@ final class ProblemReporter {
   }
 
   private void addBlockedOperation(ProblemCollector problems, CatalogOperation operation) {
-    String reason = operations.describeOperation(operation).blockedReason();
+    String reason = operations.findObstacle(operation);
     if (reason != null) {
       IntSet partitionIds =
           IntOpenHashSet.toSet(

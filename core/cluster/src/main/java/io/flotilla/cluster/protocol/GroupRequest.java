@@ -52,7 +52,10 @@ public sealed interface GroupRequest {
   @Tag(0x24c64c94)
   record ReplaceVoter(
       int groupId, long configurationIndex, long learnerReplicaId, long outgoingReplicaId)
-      implements MembershipRequest {}
+      implements MembershipRequest {
+    /** Part of the refusal for a learner that copies no faster than its group appends. */
+    public static final String SLOW_COPY_REASON = "cannot keep up";
+  }
 
   /**
    * Starts the joint change that demotes a voter to learner, without a successor. A leader that is

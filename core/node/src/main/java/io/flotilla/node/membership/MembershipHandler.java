@@ -205,8 +205,8 @@ public final class MembershipHandler {
             .formatted(learner.nodeId(), readiness.missingBytes);
     long liveRate = (long) replica.getGroup().getUsage().bytesPerSecond();
     return readiness.copyBytesPerSecond > 0 && readiness.copyBytesPerSecond <= liveRate
-        ? "%s, and cannot keep up: it copies %d bytes/s while the group appends %d bytes/s; check its disk and its link"
-            .formatted(description, readiness.copyBytesPerSecond, liveRate)
+        ? "%s, and %s: it copies %d bytes/s while the group appends %d bytes/s; check its disk and its link"
+            .formatted(description, GroupRequest.ReplaceVoter.SLOW_COPY_REASON, readiness.copyBytesPerSecond, liveRate)
         : description;
   }
 

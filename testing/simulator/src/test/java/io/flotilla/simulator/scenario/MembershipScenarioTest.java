@@ -1,5 +1,10 @@
 package io.flotilla.simulator.scenario;
 
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.common.runtime.ClusterSetting;
+import static java.time.Duration.ofNanos;
+import java.time.Duration;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -142,6 +147,35 @@ final class MembershipScenarioTest extends ScenarioBase {
 
     frames.stopDropping();
     cluster.waitForSuccess(operationId);
+  }
+
+  @Test
+  void copyAtTheRateLimitIsAProblemOnlyOnceItStops() {
+    client.appendBytes(1_000_000);
+    // The measured append rate, which adds to the limit, decays.
+    cluster.runFor(ofSeconds(90));
+    cluster.executeAdminRequest(
+        new AdminRequest.SetSetting(ClusterSetting.MAX_TRANSFER_RATE, 8_192L),
+        AdminResponse.SettingList.class);
+    long operationId =
+        cluster.submitReplacement(cluster.listVoters(SOURCE).getLast(), addSpareNode());
+    Duration blockingTimeout = ofNanos(cluster.getTuning().catalog().blockingTimeoutNanos());
+    cluster.runFor(blockingTimeout.plusSeconds(3));
+    assertThat(cluster.getOperation(operationId).blockedReason()).contains("bytes left to copy");
+    assertThat(isOperationReportedAsBlocked()).isFalse();
+
+    frames.dropFrames(PeerFrames.Frame::isSegmentChunk);
+    cluster.runFor(blockingTimeout.plusSeconds(3));
+    assertThat(isOperationReportedAsBlocked()).isTrue();
+    frames.stopDropping();
+  }
+
+  private boolean isOperationReportedAsBlocked() {
+    return cluster
+        .executeAdminRequest(new AdminRequest.ListProblems(), AdminResponse.ProblemList.class)
+        .problems()
+        .stream()
+        .anyMatch(problem -> problem.kind() == AdminResponse.ProblemKind.OPERATION_BLOCKED);
   }
 
   @Test
