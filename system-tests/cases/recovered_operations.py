@@ -3,7 +3,7 @@
 import time
 
 from harness import wire
-from harness.promise import check_equal, mark_expected_failure, mark_slow
+from harness.promise import check_equal, mark_slow
 from harness.support import check_condition, log_event, poll_until, wait_until
 
 SURVIVOR_ID, LOST_IDS = 6, [4, 5]
@@ -50,7 +50,6 @@ def list_voter_counts(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_paused_raise_after_catalog_recovery(cluster):
     """The raise from 3 to 5 is paused. A control run cancels it before the catalog is lost."""
     partition = cluster.create_separate_partition()

@@ -71,7 +71,7 @@
 - [A restore made no progress on a slow link](restore-on-slow-link.md)
 - [At a connection limit, clients with TLS stopped or were locked out](tls-clients-at-connection-limit.md)
 - [Abandoned requests used the quota](abandoned-requests-under-quota.md)
-- [A cancelled change of the replication factor is carried out (open)](factor-after-catalog-recovery.md)
+- [A cancelled change of the replication factor was carried out](factor-after-catalog-recovery.md)
 - [A needless rebalance, and a refused commit (open)](open-faults-of-consumer-groups.md)
 - [The client library returned an outdated partition count](outdated-count-in-client-library.md)
 - [Sarama ran without a producer ID](sarama-without-producer-id.md)

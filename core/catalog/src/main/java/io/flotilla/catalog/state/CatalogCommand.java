@@ -274,10 +274,14 @@ public sealed interface CatalogCommand {
    *
    * @param keepsTopics the state can be a backup, so the topology deletes no topic or group and
    *     lowers no retention limit
+   * @param revertsVoterCounts whether a cancelled change of the replication factor is reverted
    */
   @Tag(0xdb107e35)
   record RecoverCatalog(
-      Configuration configuration, Topology topology, @Since(3) boolean keepsTopics)
+      Configuration configuration,
+      Topology topology,
+      @Since(3) boolean keepsTopics,
+      @Since(5) boolean revertsVoterCounts)
       implements CatalogCommand {}
 
   /** Only releases 0.2 and 0.3 propose this; see {@link MergeReplay}. */

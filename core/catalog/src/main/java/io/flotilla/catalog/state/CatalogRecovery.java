@@ -24,6 +24,7 @@ final class CatalogRecovery {
 
   static void recoverCatalog(CatalogState state, CatalogCommand.RecoverCatalog command) {
     NodeGroupTable nodeGroupTable = state.getNodeGroupTable();
+    var factorChanges = new InterruptedFactorChanges(state);
     cancelOperations(state, "The catalog was recovered; submit the operation again");
     state
         .getOperations()
@@ -32,6 +33,9 @@ final class CatalogRecovery {
     nodeGroupTable.skipIds(command.topology().nextGroupId(), command.configuration().index() + 1);
     if (command.topology().version() > state.getTopologyVersion()) {
       adoptTopology(state, command.topology(), command.keepsTopics());
+    }
+    if (command.revertsVoterCounts()) {
+      factorChanges.resolveChanges();
     }
     state
         .getRecovery()

@@ -198,6 +198,14 @@ public final class NodeGroupTable {
     nodes.put(node.getNodeId(), node);
   }
 
+  /** Ignores a group that does not exist. */
+  void setTargetVoterCount(int groupId, int voterCount) {
+    CatalogGroup group = findGroup(groupId);
+    if (group != null) {
+      putGroup(group.withChangedVoterCount(voterCount));
+    }
+  }
+
   void putGroup(CatalogGroup group) {
     groups.put(group.groupId(), group);
   }

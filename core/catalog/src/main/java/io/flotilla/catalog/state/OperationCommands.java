@@ -33,7 +33,7 @@ final class OperationCommands {
       return;
     }
     plan.newGroups().forEach(group -> nodeGroupTable.addGroup(group.nodeIds()));
-    plan.voterChanges().forEach(change -> setVoterCount(change.groupId(), change.voterCount()));
+    plan.voterChanges().forEach(change -> nodeGroupTable.setTargetVoterCount(change.groupId(), change.voterCount()));
     operations.listUnfinished().forEach(earlier -> supersedeMoves(earlier, plan));
     operations.putOperation(operation.withPlan(addMissingMoves(plan)));
   }
@@ -74,13 +74,6 @@ final class OperationCommands {
             .map(Plan.PartitionMove::destinationGroupId)
             .distinct()
             .allMatch(groupId -> isKept(groupId) || plan.createsGroup(groupId));
-  }
-
-  private void setVoterCount(int groupId, int voterCount) {
-    CatalogGroup group = nodeGroupTable.findGroup(groupId);
-    if (group != null) {
-      nodeGroupTable.putGroup(group.withChangedVoterCount(voterCount));
-    }
   }
 
   private boolean isKept(int groupId) {
@@ -159,7 +152,7 @@ final class OperationCommands {
       operation
           .getPlanOrEmpty()
           .voterChanges()
-          .forEach(change -> setVoterCount(change.groupId(), change.previousCount()));
+          .forEach(change -> nodeGroupTable.setTargetVoterCount(change.groupId(), change.previousCount()));
     }
     for (CatalogGroup group : nodeGroupTable.listGroups()) {
       nodeGroupTable.putGroup(
