@@ -221,7 +221,6 @@ def test_follow_after_deleted_pack(cluster, server):
     check_promise(report["complete_until_ms"] <= deletion_ms, "no later report", report)
 
 
-@mark_expected_failure
 def test_interrupted_restore_before_later_backup(cluster, server):
     load_cluster(cluster, 1000, 100_000)
     cluster.run_command(f"backup {TARGET}")

@@ -1,5 +1,12 @@
 package io.flotilla.backup;
 
+import io.flotilla.common.log.TopicImport;
+import io.flotilla.common.log.Topic;
+import java.util.stream.Collectors;
+import java.util.UUID;
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Map;
 import io.flotilla.backup.store.BackupException;
 import io.flotilla.backup.store.BackupManifest;
 import io.flotilla.backup.store.BackupReader;
@@ -31,17 +38,70 @@ public record BackupSelection(BackupManifest manifest, List<BackupManifest.Saved
     Set<Long> candidates = number == null ? numbers.descendingSet() : Set.of(number);
     try (var manifests = ParallelReads.readAll(candidates, reader::readManifest)) {
       for (var manifest = manifests.takeNext(); manifest != null; manifest = manifests.takeNext()) {
-        List<BackupManifest.SavedTopic> topics =
-            manifest.topics().stream()
-                .filter(topic -> topicNames.isEmpty() || topicNames.contains(topic.name()))
-                .toList();
-        if (topics.size() >= topicNames.size()) {
-          return new BackupSelection(manifest, topics);
+        BackupSelection selection = selectTopics(manifest, topicNames);
+        if (selection.topics.size() >= topicNames.size()) {
+          return selection;
         }
       }
     }
     throw new BackupException(
         "no backup in %s%s has the topics %s; 'flotilla backup verify --json' lists the topics of each"
             .formatted(location, number == null ? "" : " with --number " + number, topicNames));
+  }
+
+  /**
+   * Returns the earlier backup whose interrupted restore occupies a topic name of this selection,
+   * or else this selection.
+   *
+   * @throws BackupException if that restore has not created all of {@code topicNames}, so that it
+   *     can have been meant for other topics
+   */
+  public BackupSelection selectInterruptedBackup(
+      BackupReader reader, Set<String> topicNames, List<Topic> clusterTopics) throws IOException {
+    Set<String> selectedNames = getTopicNames();
+    Map<UUID, Set<String>> namesByImportId = new HashMap<>();
+    Set<UUID> interruptedIds = new HashSet<>();
+    for (Topic topic : clusterTopics) {
+      TopicImport state = topic.importState();
+      if (state != null && !state.importId().equals(manifest.backupId())) {
+        namesByImportId.computeIfAbsent(state.importId(), _ -> new HashSet<>()).add(topic.name());
+        if (!state.published() && selectedNames.contains(topic.name())) {
+          interruptedIds.add(state.importId());
+        }
+      }
+    }
+    if (interruptedIds.isEmpty()) {
+      return this;
+    }
+    Set<Long> numbers =
+        reader.requireBackupNumbers().headSet(manifest.number(), false).descendingSet();
+    try (var manifests = ParallelReads.readAll(numbers, reader::readManifest)) {
+      for (var earlier = manifests.takeNext(); earlier != null; earlier = manifests.takeNext()) {
+        if (interruptedIds.contains(earlier.backupId())) {
+          BackupSelection selection = selectTopics(earlier, topicNames);
+          Set<String> createdNames = namesByImportId.getOrDefault(earlier.backupId(), Set.of());
+          if (createdNames.containsAll(selection.getTopicNames())
+              && createdNames.containsAll(topicNames)) {
+            return selection;
+          }
+          throw new BackupException(
+              "the cluster has an incomplete restore of some topics of backup %d; continue it with --number %d, or delete its topics"
+                  .formatted(earlier.number(), earlier.number()));
+        }
+      }
+    }
+    return this;
+  }
+
+  private Set<String> getTopicNames() {
+    return topics.stream().map(BackupManifest.SavedTopic::name).collect(Collectors.toSet());
+  }
+
+  private static BackupSelection selectTopics(BackupManifest manifest, Set<String> topicNames) {
+    return new BackupSelection(
+        manifest,
+        manifest.topics().stream()
+            .filter(topic -> topicNames.isEmpty() || topicNames.contains(topic.name()))
+            .toList());
   }
 }

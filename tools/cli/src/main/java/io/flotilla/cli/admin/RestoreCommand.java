@@ -41,7 +41,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--number",
       paramLabel = "N",
-      description = "The backup to restore (default: the latest that has the topics).")
+      description = "The backup to restore (default: that of an interrupted restore, or the latest that has the topics).")
   private @Nullable Long number;
 
   @Mixin final ConfirmationOptions confirmation = new ConfirmationOptions();
@@ -52,13 +52,6 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     var reader = new BackupReader(BackupEndpoints.openStore(target));
     BackupSelection selection = BackupSelection.selectBackup(reader, number, topicNames);
-    BackupManifest manifest = selection.manifest();
-    if (manifest.number() == reader.requireBackupNumbers().last()
-        && reader.hasIncompleteBackup(manifest)) {
-      System.err.printf(
-          "warning: backup %d is incomplete, so its records are not restored.%n",
-          manifest.number() + 1);
-    }
     AdminConnection connection = admin.createConnection();
     var progress = new TransferProgress();
     long copiedBytes;
@@ -68,6 +61,13 @@ public final class RestoreCommand implements Callable<Integer> {
           new ClusterClient(
               ClusterClient.createTransport(client),
               BackupEndpoints.listKafkaAddresses(connection));
+      long defaultNumber = selection.manifest().number();
+      if (number == null) {
+        selection =
+            selection.selectInterruptedBackup(reader, topicNames, cluster.readCatalog().topics());
+      }
+      BackupManifest manifest = selection.manifest();
+      warnOfLaterBackup(reader, manifest, defaultNumber);
       PolicyRestore policy =
           topicNames.isEmpty()
               ? PolicyRestore.create(
@@ -82,11 +82,25 @@ public final class RestoreCommand implements Callable<Integer> {
                     }
                   });
     }
-    var summary = BackupSummary.summarizeBackup(manifest, selection.topics());
+    var summary = BackupSummary.summarizeBackup(selection.manifest(), selection.topics());
     output.printResult(
         new BackupSummary.Transfer(summary, copiedBytes, progress.getElapsedMillis()),
         "Restored %s. Copied %s.%nThe partitions are read-only until 'flotilla partition resume --all'. New records then follow a gap in the offsets."
             .formatted(summary.formatText(), progress.formatSummary(copiedBytes)));
     return ExitCode.OK;
+  }
+
+  private static void warnOfLaterBackup(
+      BackupReader reader, BackupManifest manifest, long defaultNumber) throws IOException {
+    if (manifest.number() != defaultNumber) {
+      System.err.printf(
+          "warning: continuing the interrupted restore of backup %d. To restore backup %d instead, delete the topics.%n",
+          manifest.number(), defaultNumber);
+    } else if (manifest.number() == reader.requireBackupNumbers().last()
+        && reader.hasIncompleteBackup(manifest)) {
+      System.err.printf(
+          "warning: backup %d is incomplete, so its records are not restored.%n",
+          manifest.number() + 1);
+    }
   }
 }
