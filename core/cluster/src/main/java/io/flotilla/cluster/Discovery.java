@@ -403,6 +403,8 @@ final class Discovery {
     Runnable onDurable =
         () -> {
           topologies.install(topology, encoded);
+          // The bootstrap record has the version of init, and the first report quotes the topology.
+          messenger.raiseFormatVersion(encoded.readLayoutFormatVersion());
           activate(bootstrapRecord);
           onJoined.run();
         };

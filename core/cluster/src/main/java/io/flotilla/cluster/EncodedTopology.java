@@ -1,5 +1,6 @@
 package io.flotilla.cluster;
 
+import java.nio.ByteBuffer;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.log.Topic;
@@ -35,6 +36,11 @@ record EncodedTopology(long version, long topicsVersion, byte[] layout, byte[] t
 
   Topology decode() {
     return decodeLayout(decodeTopics());
+  }
+
+  /** Returns the lowest format version that represents the layout. The cluster's is no lower. */
+  int readLayoutFormatVersion() {
+    return Codec.peekVersion(ByteBuffer.wrap(Deflation.decompressBytes(layout)));
   }
 
   List<Topic> decodeTopics() {
