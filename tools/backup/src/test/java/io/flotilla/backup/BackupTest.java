@@ -1,5 +1,6 @@
 package io.flotilla.backup;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -86,6 +87,29 @@ class BackupTest {
     runBackup();
 
     assertRestoreEqualsSource();
+  }
+
+  @Test
+  void interruptedRestoreKeepsItsBackup() throws Exception {
+    Topic interrupted = new InMemoryNode().runRestore(target).topic;
+    source.appendValues("f");
+    runBackup();
+    var reader = new BackupReader(new DirectoryStore(target));
+    BackupSelection latest = BackupSelection.selectBackup(reader, null, Set.of());
+
+    assertThat(interrupted.isPublished()).isFalse();
+    assertThat(
+            latest
+                .selectInterruptedBackup(reader, Set.of(), List.of(interrupted))
+                .manifest()
+                .number())
+        .isEqualTo(1);
+    assertThat(latest.selectInterruptedBackup(reader, Set.of(), List.of())).isSameAs(latest);
+    assertThatThrownBy(
+            () ->
+                latest.selectInterruptedBackup(
+                    reader, Set.of("auth", "other"), List.of(interrupted)))
+        .hasMessageContaining("--number 1");
   }
 
   private void compactTopic() {

@@ -48,6 +48,23 @@ final class PendingUpgradeTest extends RecoveredHistoryScenarioBase {
   }
 
   @Test
+  void nodeThatJoinsAfterTheUpgradeDropsNoFrame() {
+    cluster.finishUpgrade(List.of());
+    cluster.createTopic("later", 1);
+    cluster.runFor(ofSeconds(1));
+    List<Object> droppedEndpoints = new ArrayList<>();
+    cluster
+        .getLog()
+        .setEventListener(
+            "Dropped a frame above the cluster's format version",
+            arguments -> droppedEndpoints.add(arguments.getFirst()));
+
+    cluster.addNodes(1);
+
+    assertThat(droppedEndpoints).isEmpty();
+  }
+
+  @Test
   void keepsHistoryBeforeGapIfUpgradeIsFinishedWithoutLostNodes() {
     List<Integer> voterNodeIds = cluster.listVoterNodeIds(SOURCE);
     StoredBatch firstBatch = loseSourceAfterCopyOfFirstBatch();
