@@ -173,7 +173,10 @@ final class CatalogRecoveryClient {
     byte[] command =
         CatalogCommand.CODEC.encode(
             new CatalogCommand.RecoverCatalog(
-                configuration, topology, /* keepsTopics= */ !survivor.active(), /* revertsVoterCounts= */ messenger.getFormatVersion() >= 5));
+                configuration,
+                topology,
+                /* keepsTopics= */ !survivor.active(),
+                /* revertsVoterCounts= */ messenger.getFormatVersion() >= 5));
     if (request.dryRun()) {
       previewRecovery(plan, new ControlEndpoints.PreviewRecovery(index, command), callback);
       return;

@@ -1,9 +1,9 @@
 package io.flotilla.cluster;
 
-import java.nio.ByteBuffer;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.log.Topic;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**

@@ -1,11 +1,9 @@
 package io.flotilla.kafka;
 
-import static org.assertj.core.api.Assertions.tuple;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.io.ByteArrayOutputStream;
 import static io.flotilla.kafka.TestBatches.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import io.flotilla.common.log.Topic;
@@ -13,6 +11,7 @@ import io.flotilla.common.quota.Quota;
 import io.flotilla.common.quota.QuotaEntity;
 import io.flotilla.common.quota.QuotaKey;
 import io.flotilla.common.security.AccessPolicy;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -35,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class QuotaTest {

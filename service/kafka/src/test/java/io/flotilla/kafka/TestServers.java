@@ -1,10 +1,9 @@
 package io.flotilla.kafka;
 
-import java.util.concurrent.CompletableFuture;
-import io.flotilla.common.quota.ClientRanking;
-import io.flotilla.common.quota.ClientUsage;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.ClusterView.Broker;
+import io.flotilla.common.quota.ClientRanking;
+import io.flotilla.common.quota.ClientUsage;
 import io.flotilla.kafka.api.ApiLimits;
 import io.flotilla.kafka.network.ConnectionLimits;
 import io.flotilla.security.NodeTls;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Kafka servers for the nodes 1 and 2 of an {@link InMemoryCluster}, on ephemeral ports. */

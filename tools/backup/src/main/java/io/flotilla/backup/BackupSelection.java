@@ -1,20 +1,20 @@
 package io.flotilla.backup;
 
-import io.flotilla.common.log.TopicImport;
-import io.flotilla.common.log.Topic;
-import java.util.stream.Collectors;
-import java.util.UUID;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.Map;
 import io.flotilla.backup.store.BackupException;
 import io.flotilla.backup.store.BackupManifest;
 import io.flotilla.backup.store.BackupReader;
 import io.flotilla.backup.store.ParallelReads;
+import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.TopicImport;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The backup that a restore reads, and the topics that it takes from it. */

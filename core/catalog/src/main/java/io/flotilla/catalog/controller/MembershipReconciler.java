@@ -1,6 +1,5 @@
 package io.flotilla.catalog.controller;
 
-import io.flotilla.cluster.protocol.NodeReport;
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
 import io.flotilla.catalog.planner.RefusalException;
@@ -11,6 +10,7 @@ import io.flotilla.catalog.state.Replacement;
 import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
 import java.util.HashMap;

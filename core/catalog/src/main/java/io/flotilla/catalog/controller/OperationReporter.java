@@ -205,7 +205,8 @@ final class OperationReporter {
     return null;
   }
 
-  private @Nullable String findGroupReason(CatalogGroup group, Plan plan, boolean includesCatchUps) {
+  private @Nullable String findGroupReason(
+      CatalogGroup group, Plan plan, boolean includesCatchUps) {
     NodeMonitor.Leader leader = context.nodes().findLeader(group.groupId());
     List<Member> downMembers =
         group.listMembers().stream().filter(m -> context.nodes().isDown(m.nodeId())).toList();

@@ -33,7 +33,9 @@ final class OperationCommands {
       return;
     }
     plan.newGroups().forEach(group -> nodeGroupTable.addGroup(group.nodeIds()));
-    plan.voterChanges().forEach(change -> nodeGroupTable.setTargetVoterCount(change.groupId(), change.voterCount()));
+    plan.voterChanges()
+        .forEach(
+            change -> nodeGroupTable.setTargetVoterCount(change.groupId(), change.voterCount()));
     operations.listUnfinished().forEach(earlier -> supersedeMoves(earlier, plan));
     operations.putOperation(operation.withPlan(addMissingMoves(plan)));
   }
@@ -152,7 +154,9 @@ final class OperationCommands {
       operation
           .getPlanOrEmpty()
           .voterChanges()
-          .forEach(change -> nodeGroupTable.setTargetVoterCount(change.groupId(), change.previousCount()));
+          .forEach(
+              change ->
+                  nodeGroupTable.setTargetVoterCount(change.groupId(), change.previousCount()));
     }
     for (CatalogGroup group : nodeGroupTable.listGroups()) {
       nodeGroupTable.putGroup(

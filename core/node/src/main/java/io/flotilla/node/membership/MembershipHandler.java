@@ -206,7 +206,11 @@ public final class MembershipHandler {
     long liveRate = (long) replica.getGroup().getUsage().bytesPerSecond();
     return readiness.copyBytesPerSecond > 0 && readiness.copyBytesPerSecond <= liveRate
         ? "%s, and %s: it copies %d bytes/s while the group appends %d bytes/s; check its disk and its link"
-            .formatted(description, GroupRequest.ReplaceVoter.SLOW_COPY_REASON, readiness.copyBytesPerSecond, liveRate)
+            .formatted(
+                description,
+                GroupRequest.ReplaceVoter.SLOW_COPY_REASON,
+                readiness.copyBytesPerSecond,
+                liveRate)
         : description;
   }
 

@@ -1,9 +1,9 @@
 package io.flotilla.kafka.network;
 
-import io.flotilla.common.quota.QuotaKey;
 import io.flotilla.common.log.PollMemory;
 import io.flotilla.common.log.RequestSender;
 import io.flotilla.common.quota.ClientIdentity;
+import io.flotilla.common.quota.QuotaKey;
 import io.flotilla.common.runtime.SharedBudget;
 import io.flotilla.kafka.protocol.Api;
 import io.flotilla.kafka.protocol.InvalidRequestException;
@@ -456,7 +456,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Returns whether only requests remain that an overload or a quota delays, and that need a response. */
+  /**
+   * Returns whether only requests remain that an overload or a quota delays, and that need a
+   * response.
+   */
   private boolean isAbandoned() {
     return responses.getEntryCount() == 0
         && !responses.isBlocked()
@@ -555,7 +558,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     Runnable finishCheck =
         () -> {
           quotas.chargeUnits(QuotaKey.PRODUCER_BYTE_RATE, -requestBytes);
-          // A check also fails without a proof, and a closure can cost a waiting client its records.
+          // A check also fails without a proof, and a closure can cost a waiting client its
+          // records.
           if (sender.findEstablishedSocket() == null) {
             close();
           } else {

@@ -1,6 +1,5 @@
 package io.flotilla.kafka.produce;
 
-import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.log.ClusterView;
@@ -9,6 +8,7 @@ import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Route;
 import io.flotilla.kafka.api.ClientProfile;
 import io.flotilla.kafka.api.TopicLookup;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

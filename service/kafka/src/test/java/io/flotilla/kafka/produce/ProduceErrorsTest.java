@@ -1,11 +1,11 @@
 package io.flotilla.kafka.produce;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.kafka.api.ClientProfile;
 import io.flotilla.kafka.api.ErrorMapping;
+import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 

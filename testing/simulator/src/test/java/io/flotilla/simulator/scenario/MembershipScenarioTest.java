@@ -1,23 +1,23 @@
 package io.flotilla.simulator.scenario;
 
-import io.flotilla.catalog.admin.AdminResponse;
-import io.flotilla.catalog.admin.AdminRequest;
-import io.flotilla.common.runtime.ClusterSetting;
-import static java.time.Duration.ofNanos;
-import java.time.Duration;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.common.log.LogError;
+import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.OwnedPartition;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
 import io.flotilla.simulator.checker.ProducedBatch;
 import io.flotilla.simulator.cluster.SimulatedNode;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;

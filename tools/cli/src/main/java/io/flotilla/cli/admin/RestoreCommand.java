@@ -41,7 +41,8 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--number",
       paramLabel = "N",
-      description = "The backup to restore (default: that of an interrupted restore, or the latest that has the topics).")
+      description =
+          "The backup to restore (default: that of an interrupted restore, or the latest that has the topics).")
   private @Nullable Long number;
 
   @Mixin final ConfirmationOptions confirmation = new ConfirmationOptions();
