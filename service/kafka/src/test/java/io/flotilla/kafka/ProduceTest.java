@@ -217,7 +217,7 @@ class ProduceTest {
     String value = "x".repeat(2 << 20);
     List<Errors> errors = new ArrayList<>();
 
-    for (int sequence : new int[] {0, 1, 2, 1, 1}) {
+    for (int sequence : new int[] {0, 1, 2, 1, 2, 1}) {
       errors.add(getError(client.appendBatch("auth", 0, encodeValues("none", sequence, 1, value))));
     }
 
@@ -226,8 +226,9 @@ class ProduceTest {
             Errors.MESSAGE_TOO_LARGE,
             Errors.NOT_ENOUGH_REPLICAS,
             Errors.NOT_ENOUGH_REPLICAS,
-            Errors.NOT_ENOUGH_REPLICAS,
-            Errors.MESSAGE_TOO_LARGE);
+            Errors.MESSAGE_TOO_LARGE,
+            Errors.MESSAGE_TOO_LARGE,
+            Errors.NOT_ENOUGH_REPLICAS);
   }
 
   @Test
