@@ -52,16 +52,11 @@ final class PendingUpgradeTest extends RecoveredHistoryScenarioBase {
     cluster.finishUpgrade(List.of());
     cluster.createTopic("later", 1);
     cluster.runFor(ofSeconds(1));
-    List<Object> droppedEndpoints = new ArrayList<>();
-    cluster
-        .getLog()
-        .setEventListener(
-            "Dropped a frame above the cluster's format version",
-            arguments -> droppedEndpoints.add(arguments.getFirst()));
 
     cluster.addNodes(1);
 
-    assertThat(droppedEndpoints).isEmpty();
+    assertThat(cluster.getEventCount("Dropped a frame above the cluster's format version"))
+        .isZero();
   }
 
   @Test
