@@ -151,14 +151,19 @@ final class MembershipScenarioTest extends ScenarioBase {
 
   @Test
   void copyAtTheRateLimitIsAProblemOnlyOnceItStops() {
-    client.appendBytes(1_000_000);
+    client.appendBytes(1_500_000);
     // The measured append rate, which adds to the limit, decays.
     cluster.runFor(ofSeconds(90));
     cluster.executeAdminRequest(
-        new AdminRequest.SetSetting(ClusterSetting.MAX_TRANSFER_RATE, 8_192L),
+        new AdminRequest.SetSetting(ClusterSetting.MAX_TRANSFER_RATE, 16_384L),
         AdminResponse.SettingList.class);
     long operationId =
         cluster.submitReplacement(cluster.listVoters(SOURCE).getLast(), addSpareNode());
+    for (int second = 0;
+        second < 30 && cluster.getOperation(operationId).bytesCopied() == 0;
+        second++) {
+      cluster.runFor(ofSeconds(1));
+    }
     Duration blockingTimeout = ofNanos(cluster.getTuning().catalog().blockingTimeoutNanos());
     cluster.runFor(blockingTimeout.plusSeconds(3));
     assertThat(cluster.getOperation(operationId).blockedReason()).contains("bytes left to copy");
