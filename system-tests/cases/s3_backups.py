@@ -15,7 +15,6 @@ from harness.promise import (
     check_equal,
     check_promise,
     mark_ci,
-    mark_expected_failure,
     mark_slow,
     mark_timed,
 )
