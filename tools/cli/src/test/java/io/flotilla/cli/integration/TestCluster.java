@@ -51,7 +51,7 @@ final class TestCluster implements AutoCloseable {
     this.basePort = basePort;
     environment.put("FLOTILLA_BOOTSTRAP", "127.0.0.1:" + basePort);
     environment.put("FLOTILLA_ADMIN", "127.0.0.1:" + (basePort + 548));
-    if (Runtime.getRuntime().availableProcessors() < 8) {
+    if (Runtime.getRuntime().availableProcessors() < 16) {
       // The optimizing compilers of several new JVMs would take most of a small machine.
       environment.put("FLOTILLA_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1");
     }
