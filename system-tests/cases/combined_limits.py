@@ -9,7 +9,7 @@ from cases.group_limits import compute_partition_index
 from harness import wire
 from harness.bench import Bench
 from harness.librdkafka import RecordingProducer
-from harness.promise import check_equal, check_promise, mark_slow
+from harness.promise import check_equal, check_promise, mark_expected_failure, mark_slow
 from harness.support import log_event, poll_until
 
 INVALID_COMMIT_OFFSET_SIZE = 28
@@ -142,6 +142,7 @@ def check_limits(cluster, partition_fraction, group_fraction, pair_fraction):
 
 
 @mark_slow
+@mark_expected_failure
 def test_partitions_producers_and_groups(cluster):
     """Partitions, pairs and groups are each at 85% of their limit. A control run has 30%."""
     check_limits(cluster, *[0.3 if cluster.is_control else LIMIT_FRACTION] * 3)

@@ -63,7 +63,8 @@
 - [With many long topic names, `topic list` or a new node stopped the catalog's members](long-topic-names.md)
 - [One batch of 1 MB for many consumers exhausted a heap, or collapsed the leader's reads](poll-memory.md)
 - [Small segments were not limited by the heap](small-segments.md)
-- [All nodes ran out of heap below the limit of partitions](heap-of-partitions-with-records.md)
+- [All nodes ran out of heap below the limit of partitions (partly open)](heap-of-partitions-with-records.md)
+- [The cleaner does not catch up with a small key map (open)](cleaner-with-small-key-map.md)
 - [A group of 4,000 members never finished its rebalance](rebalance-of-a-large-group.md)
 - [`flotilla read` of a compacted topic ended without most keys](read-of-compacted-topic.md)
 - [A restored `compact,delete` topic lost keys to its size limit](size-limit-of-restored-compacted-topic.md)

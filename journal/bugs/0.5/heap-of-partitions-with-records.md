@@ -1,4 +1,4 @@
-# All nodes ran out of heap below the limit of partitions
+# All nodes ran out of heap below the limit of partitions (partly open)
 
 Found by a model that tested the limits.
 
@@ -14,10 +14,14 @@ The rule that lets a replacement exceed its heap as far as running nodes do now 
 | --- | --- |
 | Count 4 KiB | Not built. Half of the heap and those 120 MiB leave nothing for requests |
 | Refuse a partition's first append when the heap is short | Not built. The producer cannot fix that, and the operator would learn of it only under load |
-| Count 6 KiB | Chosen. At the limit, with a record in each partition, no node needed a full collection, also in a restart. With pairs and groups at their limits too, 150 MiB were live, no node exited, and each had 10 to 16 full collections of about 0.5 s |
+| Count 6 KiB | Chosen. At the limit, with a record in each partition, no node needed a full collection, also in a restart. |
+
+**Still open.** With partitions, pairs of producer and partition, and consumer groups all at 85% of their limits, the nodes serve, with about 150 MiB live. But when the killed leader returned,
+another node exited, and one did in the next restart of all (1 of 1 runs). Before the fix, two nodes exited while the pairs were added. A catch-up and the load of the coordinators add copies that no budget counts,
+which is inferred and was not measured.
 
 **Cost.** A heap holds a third as many partitions of its own groups: 43,000 at 256 MiB, and 174,000 at 1 GiB. A cluster above that keeps running, and is refused new partitions until it has larger heaps or more nodes.
 It is as exposed to the exit as before.
 
-**Tests.** `HeapLimitTest`, and the cases `combined_limits.one_record_per_partition` and `.partitions_producers_and_groups`. Two cases of `many_topics` follow the new limit: one expects
+**Tests.** `HeapLimitTest`, and the cases `combined_limits.one_record_per_partition` and, as an expected failure, `.partitions_producers_and_groups`. Two cases of `many_topics` follow the new limit: one expects
 its refusal after 30,000 topics instead of 70,000, and one needs 2,432 MiB instead of 2,048 for the same 320,000 topics.
