@@ -5,7 +5,7 @@ import time
 from harness import wire
 from harness.drivers import start_kafkajs
 from harness.librdkafka import create_producer
-from harness.promise import check_equal, mark_expected_failure
+from harness.promise import check_equal
 from harness.support import check_condition, log_event, wait_until
 
 SHORT_PRODUCER_COUNT = 9500
@@ -37,7 +37,6 @@ def expire_producer(cluster, group_id):
         cluster.run_command("topic alter auth --retention unlimited")
 
 
-@mark_expected_failure
 def test_librdkafka_after_move(cluster):
     group_id = create_topics(cluster)
     producer = create_producer(cluster)
@@ -60,7 +59,6 @@ def test_librdkafka_after_move(cluster):
     check_equal(results, 3 * ["ok"])
 
 
-@mark_expected_failure
 def test_kafkajs(cluster):
     group_id = create_topics(cluster)
     producer = start_kafkajs("kafkajs_line_producer.js", cluster.get_bootstrap())

@@ -308,7 +308,6 @@ def check_librdkafka_continues(cluster, has_short_expiry):
 
 
 @mark_slow
-@mark_expected_failure
 def test_retry_of_batch_that_retention_deleted(cluster):
     """The first attempt is stored and its response is lost. The control has no retention."""
     cluster.initialize(1, 1)

@@ -106,10 +106,8 @@ def test_concurrent_calls_after_kill(cluster):
     check_concurrent_calls(cluster, 1, restart_node)
 
 
-@mark_expected_failure
 def test_calls_after_recreation(cluster):
-    """The producer has appended to the deleted topic, or in a control to another partition of it.
-    The first call for the new topic may fail, but no later one."""
+    """The producer has appended to the deleted partition, or in a control to another one."""
     cluster.initialize(3, 1)
     cluster.create_topic("auth", 2)
     producer = start_kafkajs("kafkajs_line_producer.js", cluster.get_bootstrap())
@@ -119,4 +117,4 @@ def test_calls_after_recreation(cluster):
     cluster.create_topic("auth", 2)
     for _ in range(6):
         producer.write_line(0)
-    check_equal(producer.read_remaining_lines(90)[1:], ["ok"] * 5)
+    check_equal(producer.read_remaining_lines(90), ["ok"] * 6)

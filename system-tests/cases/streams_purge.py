@@ -9,7 +9,7 @@ from cases.streams_replay import move_partitions
 from harness import network, wire
 from harness.drivers import DRIVER_DIRECTORY, JAVA_OPTIONS
 from harness.librdkafka import create_producer
-from harness.promise import check_equal, mark_expected_failure, mark_slow
+from harness.promise import check_equal, mark_slow
 from harness.support import check_condition, log_event, poll_until, wait_until
 
 INSTANCE_HOST_IDS = (11, 12)
@@ -29,7 +29,6 @@ def start_counter(cluster, host_id):
 
 
 @mark_slow
-@mark_expected_failure
 def test_lost_responses(cluster):
     """One instance gets no packet from the leader of the repartition topic for 70 s.
 

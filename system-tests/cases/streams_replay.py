@@ -9,7 +9,7 @@ from cases.frameworks import start_framework
 from harness import faults, network, wire
 from harness.drivers import DRIVER_DIRECTORY
 from harness.librdkafka import create_consumer, create_producer, read_partitions
-from harness.promise import check_equal, mark_expected_failure, mark_slow
+from harness.promise import check_equal, mark_slow
 from harness.support import check_condition, log_event, poll_until, wait_until
 
 DEFAULT_DELIVERY_TIMEOUT_SECONDS = 120
@@ -110,7 +110,6 @@ def run_outage(cluster, delivery_timeout_seconds, write_count, inject_fault=kill
 
 
 @mark_slow
-@mark_expected_failure
 def test_replay_equals_stored_batch(cluster, create_arguments):
     """The healthy partition has stored one batch since the last commit."""
     arguments = create_arguments(delivery_timeout=DEFAULT_DELIVERY_TIMEOUT_SECONDS)
@@ -118,7 +117,6 @@ def test_replay_equals_stored_batch(cluster, create_arguments):
 
 
 @mark_slow
-@mark_expected_failure
 def test_replay_begins_with_stored_batch(cluster, create_arguments):
     """The healthy partition has stored three batches since the last commit."""
     arguments = create_arguments(delivery_timeout=DEFAULT_DELIVERY_TIMEOUT_SECONDS)
@@ -126,7 +124,6 @@ def test_replay_begins_with_stored_batch(cluster, create_arguments):
 
 
 @mark_slow
-@mark_expected_failure
 def test_replay_after_failed_client_link(cluster, create_arguments):
     """The cluster stays healthy, and the application cannot reach one of its nodes."""
     arguments = create_arguments(delivery_timeout=DEFAULT_DELIVERY_TIMEOUT_SECONDS)

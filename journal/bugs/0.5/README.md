@@ -83,7 +83,10 @@
 - [A Java producer that split its batches timed out](slow-splits-of-java-batches.md)
 - [A static member was fenced after an outage](static-member-fenced-after-outage.md)
 - [The status page misreports (open)](status-page.md)
-- [Kafka Streams stays blocked after a delivery timeout (open)](streams-after-delivery-timeout.md)
+- [Kafka Streams stayed blocked after a delivery timeout](streams-after-delivery-timeout.md)
+- [The retry of a deleted batch timed out, so Kafka Streams counted twice (partly open)](retry-of-deleted-batch.md)
+- [A producer without batches in its partition failed](resumed-producers.md)
+- [librdkafka reported no offset after a timeout (partly open)](offset-after-timeout-of-librdkafka.md)
 - [Sarama got a permanent error for stored records (partly open)](regrouped-retries-of-sarama.md)
 - [Sarama could not read a partition with a zstd batch](zstd-for-old-fetch-versions.md)
 - [An automatic replacement ignored the heap of its target](replacement-beyond-heap.md)

@@ -11,12 +11,25 @@
 | One oversized record beside valid ones | The valid batches were stored | Fixed: a forwarded request with a refused batch stores none of its idempotent batches. Its response begins with the cause, because kafkajs reports only the first error, and at first retried without end (`kafkajs_refused_calls`) |
 | Concurrent calls at a change of its node | Calls run at two nodes at once, and one is stored although it fails | Open |
 | Records without keys, and a kill | Each retry runs the partitioner again, so stored records go to other partitions, twice | Open; no partition can see the duplicate |
-| A recreated topic | An unknown producer above sequence 0 counts as a gap | Open |
-| An expired and dropped producer whose batches are deleted | The same. librdkafka fails one round of records, and continues | Open |
+| A recreated topic, or a dropped producer whose batches are deleted | An unknown producer above sequence 0 counted as a gap | [Fixed](resumed-producers.md) |
 
-**Left to try.** Accept the lowest sequence that a producer without state has offered for the gap timeout. Accepting it at once would let a batch overtake its predecessor. For the conflicts, continue kafkajs's
-sequences from a batch whose records are not stored.
+**Why sequences cannot identify these retries.** `sendMessages.js` selects the partitions and takes the sequences anew at each attempt, and the encoder sets new timestamps. No error makes it request another producer ID.
 
-**Cost of the fix.** A retriable refusal of one partition delays the others of its call, which kafkajs repeats anyway.
+- Without keys, the retry of a stored record arrives at another partition with that one's next sequence. An application that sends an equal value twice, around a lost response, causes the same bytes, and its second record must be stored.
+  So no server can avoid both the duplicate and the loss.
+- With concurrent calls, A is stored at sequence 10 and loses its response, while B is stored at 11 through another node. The counter falls from 12 to 11. A's retry and every new call then have sequence 11.
+  Only a success advances the counter, and a success requires storing the batch, which duplicates A. The server can tell A from a new call only by comparing it with every batch whose response can have been lost.
+  That is any earlier one, because A can fail 30 s after thousands of later calls have succeeded. Equal values would still be ambiguous. So a node refuses them all.
 
-**Tests.** `kafkajs_sequences.calls_after_oversized_record`. The other cases of that module and of `dropped_producers` are expected to fail.
+| Option for the conflict, none of them built | Why not |
+| --- | --- |
+| Continue the sequences from the conflicting batch | It stores A twice, and `SequenceSearch` needs rising sequences |
+| The same after 30 s of permanent errors, in an epoch that the server assigns | Those errors end most pending retries, but a call can wait for a node's lock without a limit |
+| Name one successor for each client | A refresh without a connection asks a random node, which names itself. It would not help after a kill |
+
+**On Apache Kafka 4.4** (`producer_faults_on_kafka`, one run each). One request timeout stored 3 of 5 records without keys twice. Four producers with concurrent calls, and one kill of their leader,
+lost 16 acknowledged records, stored 12 twice and failed 123 calls.
+
+**Cost of the first fix.** A retriable refusal of one partition delays the others of its call, which kafkajs repeats anyway.
+
+**Tests.** `kafkajs_sequences.calls_after_oversized_record`. Its cases for records without keys and for concurrent calls are expected to fail.

@@ -10,6 +10,7 @@ import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.MigratingClient;
 import io.flotilla.common.log.PartitionService;
+import io.flotilla.common.log.ProducerTraits;
 import io.flotilla.common.log.RedirectPolicy;
 import io.flotilla.common.log.ResolvedTopics;
 import io.flotilla.common.log.Route;
@@ -134,6 +135,8 @@ final class InMemoryCluster implements TopicService {
   final AtomicInteger refreshCount = new AtomicInteger();
 
   /** Of the connections whose requests are forwarded. */
+  final List<ProducerTraits> producerTraits = new CopyOnWriteArrayList<>();
+
   final List<RedirectPolicy> redirectPolicies = new CopyOnWriteArrayList<>();
 
   final List<MigratingClient> migratingClients = new CopyOnWriteArrayList<>();
@@ -467,6 +470,7 @@ final class InMemoryCluster implements TopicService {
 
       @Override
       public void append(int partitionId, byte[] batch, AppendCallback callback) {
+        producerTraits.add(callback.getProducerTraits());
         if (holdAppends) {
           heldAppends.add(() -> applyAppend(nodeId, partitionId, batch, callback));
         } else {

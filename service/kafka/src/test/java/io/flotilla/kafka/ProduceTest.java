@@ -287,11 +287,12 @@ class ProduceTest {
           3,
           ApiVersionsResponseData.class);
       List<Errors> errors = new ArrayList<>();
-      for (int sequence : new int[] {5, 5, 0, 5}) {
+      for (int sequence : new int[] {5, 5, 5, 0, 5}) {
         errors.add(getError(client.appendBatch("auth", 0, createIdempotentBatch(7, sequence))));
       }
       assertThat(errors)
           .containsExactly(
+              Errors.NOT_ENOUGH_REPLICAS,
               Errors.NOT_ENOUGH_REPLICAS,
               Errors.UNKNOWN_SERVER_ERROR,
               Errors.NONE,

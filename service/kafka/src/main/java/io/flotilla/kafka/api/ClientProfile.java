@@ -1,5 +1,6 @@
 package io.flotilla.kafka.api;
 
+import io.flotilla.common.log.ProducerTraits;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.kafka.protocol.Api;
 import java.util.regex.Pattern;
@@ -8,14 +9,17 @@ import java.util.regex.Pattern;
  * What the requests of a connection reveal about its client library, and the behavior that follows
  * from it. No other class identifies clients. Confined to the event loop.
  *
- * <p>Applications change the client ID, so only a default one identifies a client. kafkajs and
- * kafka-python send no software name, and are known by their request versions.
+ * <p>Applications change the client ID, so only a default one, or the suffix that Kafka Streams
+ * adds, identifies a client. kafkajs and kafka-python send no software name, and are known by their
+ * request versions.
  */
 public final class ClientProfile {
   private static final String JAVA_CLIENT_NAME = "apache-kafka-java";
   private static final Pattern LIBRDKAFKA_NAME = Pattern.compile("rdkafka|confluent-kafka");
   private static final Pattern KAFKA_PYTHON_CONSUMER_ID = Pattern.compile("kafka-python-[0-9].*");
   private static final String KAFKA_PYTHON_PRODUCER_PREFIX = "kafka-python-producer-";
+  private static final Pattern STREAMS_PRODUCER_ID =
+      Pattern.compile("-StreamThread-\\d+-producer$");
   private static final int FIRST_VERSION_WITH_SOFTWARE_NAME = 3;
   private static final int FIRST_PRODUCE_VERSION_WITH_HINT = 10;
   private static final int KAFKAJS_API_VERSIONS_VERSION = 2;
@@ -152,6 +156,30 @@ public final class ClientProfile {
     return batch.length >= RecordBatches.HEADER_BYTES
         && RecordBatches.getProducerId(batch, 0) == RecordBatches.NO_PRODUCER_ID
         && RecordBatches.getProducerEpoch(batch, 0) == producerEpoch;
+  }
+
+  /**
+   * Returns the traits of all batches on the connection of a Produce {@code request}. kafkajs
+   * reuses sequences after an error. Our own client, which sends no ApiVersions, does not.
+   */
+  public ProducerTraits getProducerTraits(Request request) {
+    boolean isJava = software == Software.JAVA;
+    return new ProducerTraits(
+        /* uniqueSequences= */ isJava
+            || software == Software.LIBRDKAFKA
+            || (software == Software.POSSIBLY_KAFKAJS && !canHaveSingleLeader(request)),
+        /* fixedBatches= */ isJava,
+        /* atLeastOnce= */ isJava && STREAMS_PRODUCER_ID.matcher(request.getClientId()).find(),
+        /* oldestUnacknowledged= */ false);
+  }
+
+  /**
+   * Returns whether the client fails records at a permanent sequence gap. The others send them
+   * again in a new epoch.
+   */
+  public boolean failsAtSequenceGap(short produceVersion) {
+    return software == Software.LIBRDKAFKA
+        || (software == Software.POSSIBLY_KAFKAJS && !Api.PRODUCE.isFlexible(produceVersion));
   }
 
   /** librdkafka infers from an acknowledgment that the producer's earlier batches are stored. */

@@ -3,6 +3,7 @@ package io.flotilla.kafka.produce;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.PartitionService;
+import io.flotilla.common.log.ProducerTraits;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Route;
 import io.flotilla.kafka.api.ErrorMapping;
@@ -31,6 +32,10 @@ final class PartitionAppend implements LogService.AppendCallback {
   short producerEpoch;
   int baseSequence;
   int recordCount;
+  ProducerTraits traits = ProducerTraits.NONE;
+
+  /** Whether a lasting sequence gap first leads to an attempt to resume the producer. */
+  boolean resumable;
 
   /** False for a batch that was refused before it reached the log service. */
   boolean submitted;
@@ -52,6 +57,26 @@ final class PartitionAppend implements LogService.AppendCallback {
     this.partitionIndex = partitionIndex;
     this.batch = batch;
     batchBytes = batch.length;
+    if (batch.length >= RecordBatches.HEADER_BYTES) {
+      producerId = RecordBatches.getProducerId(batch, 0);
+      producerEpoch = RecordBatches.getProducerEpoch(batch, 0);
+      baseSequence = RecordBatches.getBaseSequence(batch, 0);
+      recordCount = RecordBatches.getRecordCount(batch, 0);
+    }
+  }
+
+  /** Reads only the fields that the constructor has set, because the node thread writes others. */
+  PartitionAppend copyAsTimedOut(ProduceOperation timedOut, int timeoutMillis) {
+    var copy = new PartitionAppend(timedOut, topicName, partitionIndex, NO_BATCH);
+    copy.producerId = producerId;
+    copy.producerEpoch = producerEpoch;
+    copy.baseSequence = baseSequence;
+    // The errors of a connection keep the names of submitted appends.
+    copy.submitted = TopicLookup.isValidName(topicName);
+    copy.outcome = LogError.OUTCOME_UNKNOWN;
+    copy.refuse(
+        Errors.REQUEST_TIMED_OUT, "The outcome is unknown after timeoutMs=" + timeoutMillis);
+    return copy;
   }
 
   short getErrorCode() {
@@ -69,7 +94,7 @@ final class PartitionAppend implements LogService.AppendCallback {
   void refuse(Errors error, @Nullable String errorMessage) {
     this.error = error;
     this.errorMessage = errorMessage;
-    releaseBatch();
+    batch = NO_BATCH;
   }
 
   /** Gives a batch without an error the outcome of a refusal by the log service. */
@@ -81,21 +106,10 @@ final class PartitionAppend implements LogService.AppendCallback {
     }
   }
 
-  /** Keeps the producer fields of the batch, which can be malformed. */
-  private void releaseBatch() {
-    if (batch.length >= RecordBatches.HEADER_BYTES) {
-      producerId = RecordBatches.getProducerId(batch, 0);
-      producerEpoch = RecordBatches.getProducerEpoch(batch, 0);
-      baseSequence = RecordBatches.getBaseSequence(batch, 0);
-      recordCount = RecordBatches.getRecordCount(batch, 0);
-    }
-    batch = NO_BATCH;
-  }
-
   /** Hands the validated batch to {@code service}, which owns it afterwards. */
   void submitTo(PartitionService service) {
     byte[] submittedBatch = batch;
-    releaseBatch();
+    batch = NO_BATCH;
     submitted = true;
     service.append(partitionId, submittedBatch, this);
   }
@@ -106,7 +120,7 @@ final class PartitionAppend implements LogService.AppendCallback {
     error = ErrorMapping.mapAppendError(outcome, route);
     if (outcome == LogError.POSSIBLE_DUPLICATE) {
       errorMessage =
-          "producerId=%d has stored equal records with equal timestamps before producerEpoch=%d"
+          "producerId=%d producerEpoch=%d repeats stored records, and has no single base offset"
               .formatted(producerId, producerEpoch);
     }
     this.outcome = outcome;
@@ -115,6 +129,11 @@ final class PartitionAppend implements LogService.AppendCallback {
     this.startOffset = startOffset;
     this.route = route;
     operation.finishAppend();
+  }
+
+  @Override
+  public ProducerTraits getProducerTraits() {
+    return traits;
   }
 
   @Override

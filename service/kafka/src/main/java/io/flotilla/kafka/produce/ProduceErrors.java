@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.ProducerTraits;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Route;
 import io.flotilla.kafka.api.ClientProfile;
@@ -67,6 +68,18 @@ final class ProduceErrors {
 
     long gapStartNanos;
 
+    /** The lowest first sequence in that gap. */
+    int gapSequence;
+
+    /**
+     * Whether that batch has had the gap twice. Each round of retries begins with the oldest
+     * unacknowledged batch, so it is that one.
+     */
+    boolean gapRepeated;
+
+    /** Whether the gap has had its first timeout, which leaves time for an attempt to resume. */
+    boolean gapExtended;
+
     History(short producerEpoch) {
       this.producerEpoch = producerEpoch;
     }
@@ -87,12 +100,38 @@ final class ProduceErrors {
   /** Whether kafkajs without idempotence has sent several records in one request. */
   private boolean multipleRecordsSeen;
 
+  /** Whether a resumable append has had a gap. Until then, a request needs no lookup. */
+  private boolean hasResumableGap;
+
   ProduceErrors(
       ClientProfile profile, long gapTimeoutNanos, Supplier<ClusterView> views, int localNodeId) {
     this.profile = profile;
     this.gapTimeoutNanos = gapTimeoutNanos;
     this.views = views;
     this.localNodeId = localNodeId;
+  }
+
+  /** Takes the possibly malformed appends of a request before their validation. */
+  void assignTraits(ProducerTraits traits, short version, List<PartitionAppend> appends) {
+    boolean resumable = profile.failsAtSequenceGap(version);
+    for (int i = 0; i < appends.size(); i++) {
+      PartitionAppend append = appends.get(i);
+      append.resumable = resumable;
+      append.traits =
+          hasResumableGap && beginsLastingGap(append) ? traits.markOldestUnacknowledged() : traits;
+    }
+  }
+
+  private boolean beginsLastingGap(PartitionAppend append) {
+    History history =
+        histories.get(new Key(append.topicName, append.partitionIndex, append.producerId));
+    return history != null
+        && (history.gapExtended
+            || (history.gapRepeated
+                && System.nanoTime() - history.gapStartNanos >= gapTimeoutNanos))
+        && history.gapPartitionId != TopicLookup.NO_PARTITION
+        && history.producerEpoch == append.producerEpoch
+        && history.gapSequence == append.baseSequence;
   }
 
   /** With {@code deferringRefusals}, a permanent refusal is reported only at the batch's retry. */
@@ -112,8 +151,11 @@ final class ProduceErrors {
       if (profile.canInferAcknowledgments()) {
         withholdAcknowledgment(append, history, arrivalNanos, nowNanos);
       }
-    } else if (deferringRefusals) {
-      deferRefusal(append, history);
+    } else {
+      history.gapPartitionId = TopicLookup.NO_PARTITION;
+      if (deferringRefusals) {
+        deferRefusal(append, history);
+      }
     }
     if (profile.stopsAtSequenceGap()) {
       replaceFatalError(append, history);
@@ -129,21 +171,21 @@ final class ProduceErrors {
    * A gap usually follows a refused batch that the client is about to resend. On
    * OUT_OF_ORDER_SEQUENCE_NUMBER, clients instead start a new producer epoch and can store an
    * earlier batch twice. So a gap gets that code only after the timeout, or after a conflict, which
-   * no retry resolves.
+   * no retry resolves. If the client would fail records at it, the leader first gets an attempt to
+   * resume the producer, whose batches can be deleted.
    */
   private void adaptSequenceError(PartitionAppend append, History history, long nowNanos) {
     switch (append.outcome) {
       case SEQUENCE_CONFLICT -> {
         history.gapPartitionId = append.partitionId;
         history.gapStartNanos = nowNanos - gapTimeoutNanos;
+        history.gapSequence = NO_SEQUENCE;
+        history.gapExtended = true;
         append.errorMessage =
             "Another batch of producerId=%d has used these sequences".formatted(append.producerId);
       }
       case SEQUENCE_GAP -> {
-        if (history.gapPartitionId != append.partitionId) {
-          history.gapPartitionId = append.partitionId;
-          history.gapStartNanos = nowNanos;
-        } else if (nowNanos - history.gapStartNanos >= gapTimeoutNanos) {
+        if (recordGap(append, history, nowNanos)) {
           append.error = Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
         }
         append.errorMessage =
@@ -151,6 +193,33 @@ final class ProduceErrors {
       }
       default -> history.gapPartitionId = TopicLookup.NO_PARTITION;
     }
+  }
+
+  /** Returns whether the gap is permanent. */
+  private boolean recordGap(PartitionAppend append, History history, long nowNanos) {
+    if (history.gapPartitionId != append.partitionId) {
+      history.gapPartitionId = append.partitionId;
+      history.gapStartNanos = nowNanos;
+      history.gapSequence = append.baseSequence;
+      history.gapRepeated = false;
+      history.gapExtended = false;
+      hasResumableGap |= append.resumable;
+      return false;
+    }
+    if (append.traits.oldestUnacknowledged()) {
+      history.gapStartNanos = nowNanos - gapTimeoutNanos;
+      history.gapExtended = true;
+    } else if (RecordBatches.subtractSequences(append.baseSequence, history.gapSequence) <= 0) {
+      history.gapRepeated = append.baseSequence == history.gapSequence;
+      history.gapSequence = append.baseSequence;
+    }
+    boolean timedOut = nowNanos - history.gapStartNanos >= gapTimeoutNanos;
+    if (timedOut && append.resumable && !history.gapExtended) {
+      history.gapStartNanos = nowNanos;
+      history.gapExtended = true;
+      return false;
+    }
+    return timedOut;
   }
 
   /**

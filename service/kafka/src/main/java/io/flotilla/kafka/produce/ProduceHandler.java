@@ -2,6 +2,7 @@ package io.flotilla.kafka.produce;
 
 import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.ProducerTraits;
 import io.flotilla.common.log.RecordParser;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.security.Permission;
@@ -17,6 +18,7 @@ import io.flotilla.kafka.batch.BatchRules;
 import io.flotilla.kafka.network.Connection;
 import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Produce, for one connection. Appends reach the log service in the order in which a connection
@@ -32,6 +34,9 @@ public final class ProduceHandler implements ApiHandler {
   private final ProduceValidator validator;
   private final RecordParser recordParser;
   private final ProduceErrors errors;
+
+  /** Set by the first request. */
+  private @Nullable ProducerTraits traits;
 
   public ProduceHandler(
       Backend backend,
@@ -54,10 +59,15 @@ public final class ProduceHandler implements ApiHandler {
 
   @Override
   public void handleRequest(Request request) {
+    if (traits == null) {
+      // The client ID is unreadable once the body is open.
+      traits = request.client().profile.getProducerTraits(request);
+    }
     int frameBytes = request.frame().readableBytes();
     var operation = new ProduceOperation(request, backend, recordParser, errors);
     ProduceCodec.parseRequest(request.openBody(), operation);
     operation.selectMode(request);
+    errors.assignTraits(traits, request.version(), operation.appends);
     Connection connection = request.getConnection();
     if (operation.appends.isEmpty() && request.client().policy.canOmitAllRecords(request)) {
       // The response has no field for an error.

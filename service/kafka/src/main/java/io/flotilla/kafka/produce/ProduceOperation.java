@@ -187,22 +187,15 @@ final class ProduceOperation extends PipelinedResponse {
     }
   }
 
-  /** Reads only final fields of the appends, whose outcomes the node thread can be writing. */
   @Override
   protected void writeTimeoutFrame(ByteBuf output) {
     var timedOut =
         new ProduceOperation(client, version, correlationId, backend, recordParser, errors);
+    timedOut.acks = acks;
     for (PartitionAppend append : appends) {
-      var copy =
-          new PartitionAppend(timedOut, append.topicName, append.partitionIndex, new byte[0]);
-      copy.refuse(
-          Errors.REQUEST_TIMED_OUT, "The outcome is unknown after timeoutMs=" + timeoutMillis);
-      timedOut.appends.add(copy);
+      timedOut.appends.add(append.copyAsTimedOut(timedOut, timeoutMillis));
     }
-    if (client.policy.hasSplitCalls()) {
-      errors.failSplitCall(timedOut.appends);
-    }
-    ProduceCodec.writeResponse(timedOut, backend.clusterViews(), output);
+    timedOut.writeFrame(output);
   }
 
   /** Not a lambda, whose allocation is a native call under the server's compiler flags. */
