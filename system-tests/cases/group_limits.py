@@ -6,7 +6,7 @@ from confluent_kafka import KafkaException, TopicPartition
 
 from harness import wire
 from harness.librdkafka import create_consumer
-from harness.promise import check_equal, mark_expected_failure
+from harness.promise import check_equal
 from harness.support import check_condition, log_event
 
 GROUP_ID = "settlement"
@@ -30,7 +30,6 @@ def fill_partition(cluster):
     check_condition(False, "The partition has not reached its limit")
 
 
-@mark_expected_failure
 def test_commit_with_new_partitions(cluster):
     """A consumer commits one known partition and 20 new ones. A control run omits the new ones."""
 

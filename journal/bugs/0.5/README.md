@@ -76,6 +76,8 @@
 - [A needless rebalance, and a refused commit (open)](open-faults-of-consumer-groups.md)
 - [An interrupted restore was refused after a later backup](restore-before-later-backup.md)
 - [A node that joined an upgraded cluster dropped its first reports](reports-dropped-at-a-join.md)
+- [A needless rebalance (open)](open-faults-of-consumer-groups.md)
+- [A commit at the memory limit did not advance its existing offsets](commit-at-memory-limit.md)
 - [The client library returned an outdated partition count](outdated-count-in-client-library.md)
 - [Sarama ran without a producer ID](sarama-without-producer-id.md)
 - [Idempotent kafkajs fails permanently after a conflict of sequences (partly open)](sequences-of-kafkajs.md)

@@ -67,7 +67,22 @@ final class OffsetRequests {
       var _ = members.leaveGroup(groupId, identity);
       return GroupError.UNKNOWN_MEMBER_ID;
     }
-    return storeOffsets(group, offsets, withoutMembership);
+    GroupError outcome = storeOffsets(group, offsets, withoutMembership);
+    if (outcome == GroupError.INVALID_COMMIT_OFFSET_SIZE) {
+      // The error stays that of the whole request: librdkafka takes a partial failure for a success.
+      Map<PartitionKey, CommittedOffset> updates = new LinkedHashMap<>(offsets);
+      updates.entrySet().removeIf(entry -> computeGrowthBytes(group, entry) > 0);
+      if (!updates.isEmpty()) {
+        var _ = storeOffsets(group, updates, withoutMembership);
+      }
+    }
+    return outcome;
+  }
+
+  private static long computeGrowthBytes(
+      StoredGroup group, Map.Entry<PartitionKey, CommittedOffset> entry) {
+    return StoredGroup.estimateBytes(entry.getValue())
+        - StoredGroup.estimateBytes(group.getOffsets().findOffset(entry.getKey()));
   }
 
   GroupError importOffsets(String groupId, Map<PartitionKey, CommittedOffset> offsets) {
@@ -120,8 +135,7 @@ final class OffsetRequests {
       CommittedOffset previous = group.getOffsets().findOffset(entry.getKey());
       if (!entry.getValue().equals(previous)) {
         changes.put(entry.getKey(), entry.getValue());
-        growthBytes +=
-            StoredGroup.estimateBytes(entry.getValue()) - StoredGroup.estimateBytes(previous);
+        growthBytes += computeGrowthBytes(group, entry);
       }
     }
     if (!store.hasRoom(growthBytes)) {

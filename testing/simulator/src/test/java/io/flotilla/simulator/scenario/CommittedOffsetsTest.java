@@ -220,6 +220,7 @@ final class CommittedOffsetsTest {
         .isEqualTo(GroupError.NONE);
     assertThat(consumers.callTarget(target, createCommit(NO_MEMBER, -1, createOffsets(9, 2, ""))))
         .isEqualTo(GroupError.INVALID_COMMIT_OFFSET_SIZE);
+    assertThat(consumers.fetchOffsets()).isEqualTo(createOffsets(8, 2, ""));
     assertThat(consumers.callTarget(target, createCommit(NO_MEMBER, -1, createOffsets(8, 3, ""))))
         .isEqualTo(GroupError.NONE);
     assertThat(consumers.fetchOffsets()).isEqualTo(createOffsets(8, 3, ""));
