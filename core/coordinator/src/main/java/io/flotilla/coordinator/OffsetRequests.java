@@ -69,7 +69,8 @@ final class OffsetRequests {
     }
     GroupError outcome = storeOffsets(group, offsets, withoutMembership);
     if (outcome == GroupError.INVALID_COMMIT_OFFSET_SIZE) {
-      // The error stays that of the whole request: librdkafka takes a partial failure for a success.
+      // The error stays that of the whole request: librdkafka takes a partial failure for a
+      // success.
       Map<PartitionKey, CommittedOffset> updates = new LinkedHashMap<>(offsets);
       updates.entrySet().removeIf(entry -> computeGrowthBytes(group, entry) > 0);
       if (!updates.isEmpty()) {
