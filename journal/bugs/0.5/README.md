@@ -73,7 +73,6 @@
 - [At a connection limit, clients with TLS stopped or were locked out](tls-clients-at-connection-limit.md)
 - [Abandoned requests used the quota](abandoned-requests-under-quota.md)
 - [A cancelled change of the replication factor was carried out](factor-after-catalog-recovery.md)
-- [A needless rebalance, and a refused commit (open)](open-faults-of-consumer-groups.md)
 - [An interrupted restore was refused after a later backup](restore-before-later-backup.md)
 - [A node that joined an upgraded cluster dropped its first reports](reports-dropped-at-a-join.md)
 - [A needless rebalance (open)](open-faults-of-consumer-groups.md)
@@ -115,5 +114,5 @@
 - [Idle connections outlived a replacement](idle-connections-at-switch-off.md)
 - [A command beside a cut-off node failed after one late probe](command-after-one-late-probe.md)
 - [A failover waited for the handshakes of all clients](failover-waited-for-handshakes.md)
-- [A node exhausts a heap of 128 MiB after the replay of a long WAL (open)](heap-after-long-wal-replay.md)
+- [A node exhausts a heap of 128 MiB after the replay of a long WAL (changed, not confirmed)](heap-after-long-wal-replay.md)
 - [Leads after the speed work (not examined)](leads-after-the-speed-work.md)

@@ -29,8 +29,8 @@ import java.util.random.RandomGenerator;
  * @param segmentBytes the size at which a segment is closed
  * @param maxSegmentCount the segments of a node from which topic settings close no further ones
  * @param checkpointWalBytes the WAL growth that starts a checkpoint on a node with few partitions
- * @param maxCheckpointWalBytes the same with many. A restart replays up to twice as much, and holds
- *     this much of it in the heap.
+ * @param maxCheckpointWalBytes the same with many. A restart replays up to twice as much, and uses
+ *     at most this much of the heap for it.
  * @param reservedDiskBytes the free space that is kept for elections, seals and deletions
  * @param retentionIntervalNanos the pause between two searches for expired segments
  * @param scrubIntervalNanos the pause between two passes of the scrubber

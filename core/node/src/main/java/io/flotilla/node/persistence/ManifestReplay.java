@@ -17,6 +17,8 @@ import java.util.Map;
  * twice its size in the heap. So commands beyond a budget go to direct memory.
  */
 public final class ManifestReplay implements Wal.RecordConsumer {
+  private static final int MAX_FOOTPRINT_FACTOR = 2;
+
   private record Replay(Manifest manifest, RaftStateBuilder builder) {
     long getCommitIndex(Map<Long, Long> commitIndexes) {
       return commitIndexes.getOrDefault(manifest.member().replicaId(), manifest.commitIndex());
@@ -61,7 +63,7 @@ public final class ManifestReplay implements Wal.RecordConsumer {
   private long remainingHeapBytes;
 
   public ManifestReplay(List<Manifest> manifests, NodeTuning tuning) {
-    remainingHeapBytes = tuning.maxCheckpointWalBytes();
+    remainingHeapBytes = tuning.maxCheckpointWalBytes() / MAX_FOOTPRINT_FACTOR;
     for (Manifest manifest : manifests) {
       manifest.raftState().entries().forEach(entry -> remainingHeapBytes -= entry.getSizeBytes());
       replaysByReplicaId.put(

@@ -37,7 +37,8 @@ class ManifestReplayTest {
     System.gc();
 
     assertThat(commands.stream().filter(command -> command.get() != null).count() * COMMAND_BYTES)
-        .isLessThanOrEqualTo(tuning.maxCheckpointWalBytes());
+        .as("a command can occupy twice its size")
+        .isLessThanOrEqualTo(tuning.maxCheckpointWalBytes() / 2);
     assertThat(entries).hasSize(99).allSatisfy(ManifestReplayTest::assertCommand);
   }
 
