@@ -158,7 +158,8 @@ record ImportRequests(ControllerContext context) {
                 : 0,
             minOffsetsById),
         response -> {
-          if (!(response instanceof GroupResponse.Accepted)) {
+          if (!(response instanceof GroupResponse.Accepted
+              || response instanceof GroupResponse.ImportsEnded)) {
             callback.handleResponse(
                 new AdminResponse.Failure(
                     AdminResponse.FailureKind.UNAVAILABLE,
@@ -167,7 +168,11 @@ record ImportRequests(ControllerContext context) {
             return;
           }
           steps.commitCommand(
-              createCommand(new IntOpenHashSet(partitionIds)),
+              createCommand(
+                  new IntOpenHashSet(partitionIds),
+                  response instanceof GroupResponse.ImportsEnded ended
+                      ? ended.endOffsetsById()
+                      : Map.of()),
               applied -> {
                 if (applied) {
                   endImports(isSelected, leavesGap, callback, continuation);
@@ -178,15 +183,21 @@ record ImportRequests(ControllerContext context) {
         });
   }
 
-  private CatalogCommand createCommand(IntSet endedIds) {
+  private CatalogCommand createCommand(IntSet endedIds, Map<Integer, Long> endOffsetsById) {
     List<TopicChange> changes = new ArrayList<>();
     for (Topic topic : context.state().listTopics()) {
       List<Integer> partitionIds =
           Arrays.stream(topic.partitionIds()).filter(endedIds::contains).boxed().toList();
       if (!partitionIds.isEmpty()) {
+        long maxEndOffset =
+            partitionIds.stream()
+                .mapToLong(id -> endOffsetsById.getOrDefault(id, 0L))
+                .reduce(0, Math::max);
         changes.add(
             new TopicChange(
-                topic.name(), topic.topicId(), new TopicChange.EndImports(partitionIds)));
+                topic.name(),
+                topic.topicId(),
+                new TopicChange.EndImports(partitionIds, maxEndOffset)));
       }
     }
     return new CatalogCommand.ChangeTopics(changes);

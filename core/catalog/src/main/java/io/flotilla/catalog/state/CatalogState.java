@@ -7,6 +7,7 @@ import io.flotilla.cluster.protocol.ChangeId;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.codec.Codec;
+import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
@@ -17,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +40,8 @@ public final class CatalogState {
       @Since(3) List<Long> deletedCreationIds,
       @Since(3) MergeReplay.@Nullable Snapshot history,
       @Since(4) List<String> deletedNames,
-      @Since(5) Map<String, Long> deletedEndOffsets) {}
+      @Since(5) Map<String, Long> deletedEndOffsets,
+      @Since(5) Map<UUID, ExtensionOffsets.Entry> extensionOffsets) {}
 
   private static final Codec<Snapshot> SNAPSHOT_CODEC = Codec.create(Snapshot.class);
 
@@ -60,6 +63,7 @@ public final class CatalogState {
   private final SequencedSet<Long> deletedCreationIds;
 
   private final DeletedNames deletedNames;
+  private final ExtensionOffsets extensionOffsets;
 
   private MergeReplay history;
   private AccessPolicy accessPolicy;
@@ -80,6 +84,7 @@ public final class CatalogState {
     topics = new TopicTable(snapshot.topics(), partitions);
     deletedCreationIds = new LinkedHashSet<>(snapshot.deletedCreationIds());
     deletedNames = new DeletedNames(snapshot.deletedNames(), snapshot.deletedEndOffsets());
+    extensionOffsets = new ExtensionOffsets(snapshot.extensionOffsets());
     history = new MergeReplay(snapshot.history());
     accessPolicy = snapshot.accessPolicy();
     appliedIndex = snapshot.appliedIndex();
@@ -105,6 +110,7 @@ public final class CatalogState {
             List.of(),
             /* history= */ null,
             List.of(),
+            Map.of(),
             Map.of()));
   }
 
@@ -140,7 +146,8 @@ public final class CatalogState {
         List.copyOf(deletedCreationIds),
         history.captureSnapshot(),
         deletedNames.listNames(),
-        deletedNames.copyEndOffsets());
+        deletedNames.copyEndOffsets(),
+        extensionOffsets.copyEntries());
   }
 
   public boolean isFounded() {
@@ -191,11 +198,15 @@ public final class CatalogState {
   }
 
   /**
-   * Returns the first offsets, by ID, of the partitions that begin with a gap. A restore and a
-   * mirror keep their source's.
+   * Returns the first offsets, by ID, of the partitions that begin with a gap. Imported partitions
+   * keep their source's.
    */
   public Map<Integer, Long> computeFirstOffsets() {
-    return computePredecessorEndOffsets(topic -> topic.importState() == null);
+    Map<Integer, Long> offsetsById = extensionOffsets.computeFirstOffsets(listTopics());
+    offsetsById.putAll(
+        computePredecessorEndOffsets(
+            topic -> topic.importState() == null && !extensionOffsets.containsTopic(topic)));
+    return offsetsById;
   }
 
   /** Returns by partition ID the end offset of the deleted predecessors of matching topics. */
@@ -404,6 +415,18 @@ public final class CatalogState {
     }
   }
 
+  /**
+   * {@code topic} is the state before the change. Without any gap, its source was drained and has
+   * had no further partition.
+   */
+  private void recordEndOfImports(Topic topic, long maxEndOffset) {
+    if (topic.isMirrored() || TopicImports.isRestored(topic)) {
+      boolean canHaveGap = ResumeOffsets.endsAtResumeOffset(new OffsetRange(0, maxEndOffset));
+      extensionOffsets.raiseFirstOffset(
+          topic, Math.max(canHaveGap ? maxEndOffset : 0, deletedNames.getEndOffset(topic.name())));
+    }
+  }
+
   private void changeTopics(CatalogCommand.ChangeTopics command) {
     List<Integer> groupIds = selectPartitionOwners(command.stoppedGroupIds());
     for (TopicChange change : command.changes()) {
@@ -412,7 +435,11 @@ public final class CatalogState {
       if (topic != null && change.action() instanceof TopicChange.Publish(long maxEndOffset)) {
         recovery.raiseMinFenceEpoch(ResumeOffsets.getMinFenceEpoch(maxEndOffset));
       }
+      if (topic != null && change.action() instanceof TopicChange.EndImports end) {
+        recordEndOfImports(topic, end.maxEndOffset());
+      }
       if (command.recordsDeletions() && topic != null && topics.findTopic(change) == null) {
+        extensionOffsets.removeTopic(topic);
         deletedCreationIds.add(topic.topicId().getMostSignificantBits());
         if (command.recordsNames()) {
           deletedNames.addName(topic.name());

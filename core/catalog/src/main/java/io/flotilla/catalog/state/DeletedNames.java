@@ -39,6 +39,10 @@ final class DeletedNames {
     return names.contains(name);
   }
 
+  long getEndOffset(String name) {
+    return endOffsetsByName.getOrDefault(name, 0L);
+  }
+
   void addName(String name) {
     names.addLast(name);
   }

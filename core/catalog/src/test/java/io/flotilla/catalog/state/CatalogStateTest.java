@@ -6,9 +6,14 @@ import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.admin.OperationState;
 import io.flotilla.catalog.planner.NameFormatter;
 import io.flotilla.cluster.protocol.GroupRequest;
+import io.flotilla.common.log.ResumeOffsets;
+import io.flotilla.common.log.Retention;
+import io.flotilla.common.log.TopicChange;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +45,30 @@ class CatalogStateTest {
     CatalogState restored = CatalogState.decodeSnapshot(state.captureSnapshot().get());
     assertThat(restored.getPartitions().listOpenMoves()).isEqualTo(partitions.listOpenMoves());
     assertThat(restored.captureSnapshot().get()).isEqualTo(state.captureSnapshot().get());
+  }
+
+  @Test
+  void onlyAddedPartitionOfRestoredTopicBeginsAtHighestResumeOffset() {
+    long resumeOffset = ResumeOffsets.getRestoreOffset(100, /* backupAgeMillis= */ 0);
+    var topicId = new UUID(1, 1);
+    var definition =
+        new CatalogCommand.TopicDefinition(
+            "t", topicId, 2, Retention.FOREVER, /* importId= */ new UUID(2, 2), Map.of());
+    builder.apply(new CatalogCommand.CreateTopics(List.of(definition), /* atomic= */ true));
+    var lastEnd = new TopicChange.EndImports(List.of(1), resumeOffset - 100);
+    for (TopicChange.Action action :
+        List.of(
+            new TopicChange.Publish(resumeOffset),
+            new TopicChange.EndImports(List.of(0), resumeOffset),
+            lastEnd,
+            new TopicChange.Extend(3),
+            lastEnd)) {
+      builder.apply(
+          new CatalogCommand.ChangeTopics(List.of(new TopicChange("t", topicId, action))));
+    }
+
+    assertThat(CatalogState.decodeSnapshot(state.captureSnapshot().get()).computeFirstOffsets())
+        .isEqualTo(Map.of(2, resumeOffset));
   }
 
   @Test

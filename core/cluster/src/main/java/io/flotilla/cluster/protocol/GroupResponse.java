@@ -29,6 +29,11 @@ public sealed interface GroupResponse {
   record Deleted(int firstLeaderEpoch, @Since(5) Map<Integer, Long> endOffsetsById)
       implements GroupResponse {}
 
+  /** The committed end of imports. {@code endOffsetsById} includes the gaps that it has left. */
+  @Tag(7300)
+  @Since(5)
+  record ImportsEnded(Map<Integer, Long> endOffsetsById) implements GroupResponse {}
+
   /** A result in the encoding that the endpoint defines. */
   @Tag(0x036a1cee)
   record Encoded(byte[] bytes) implements GroupResponse {}

@@ -72,10 +72,15 @@ public record TopicChange(String name, @Nullable UUID topicId, Action action) {
   @Since(4)
   public record Publish(long maxEndOffset) implements Action {}
 
-  /** Records that the owners of these imported partitions have made them writable. */
+  /**
+   * Records that the owners of these imported partitions have made them writable.
+   *
+   * @param maxEndOffset the highest end offset of these partitions, after their gaps
+   */
   @Tag(4401)
   @Since(4)
-  public record EndImports(List<Integer> partitionIds) implements Action {}
+  public record EndImports(List<Integer> partitionIds, @Since(5) long maxEndOffset)
+      implements Action {}
 
   /**
    * Makes an imported topic a visible mirror with this configuration, and with at least {@code

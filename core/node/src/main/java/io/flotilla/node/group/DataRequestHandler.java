@@ -116,12 +116,7 @@ public final class DataRequestHandler {
               group,
               new GroupCommand.EndImports(
                   end.partitionIds(), end.gapLength(), end.minOffsetsById()),
-              () ->
-                  end.partitionIds().stream()
-                          .allMatch(id -> group.getState().findPartition(id) != null)
-                      ? new GroupResponse.Accepted()
-                      : new GroupResponse.Refused(
-                          "A partition has moved: groupId=" + end.groupId()),
+              () -> describeEndOfImports(group, end),
               responder);
       case GroupRequest.DescribePartitions _ ->
           group
@@ -389,6 +384,21 @@ public final class DataRequestHandler {
             uncopiedBytes, group.getState().getRecovery().getHistoryVersion());
     // The entries that refer to the copies must be durable too, or a restart could delete them.
     replica.awaitDurableLog(() -> responder.accept(progress));
+  }
+
+  private static GroupResponse describeEndOfImports(
+      DataGroup group, GroupRequest.EndImports request) {
+    Map<Integer, Long> endOffsetsById = new TreeMap<>();
+    for (int partitionId : request.partitionIds()) {
+      OwnedPartition partition = group.getState().findPartition(partitionId);
+      if (partition == null) {
+        return new GroupResponse.Refused("A partition has moved: groupId=" + request.groupId());
+      }
+      endOffsetsById.put(partitionId, partition.getEndOffset());
+    }
+    return group.getFormatVersion() >= 5
+        ? new GroupResponse.ImportsEnded(endOffsetsById)
+        : new GroupResponse.Accepted();
   }
 
   /**

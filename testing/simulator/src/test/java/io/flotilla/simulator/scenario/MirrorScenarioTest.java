@@ -88,6 +88,32 @@ final class MirrorScenarioTest extends ScenarioBase {
     promoteTopic();
 
     assertThat(extendTopic(2)).isEqualTo(TopicChange.Result.APPLIED);
+    assertThat(appendBatch(1).baseOffset()).isEqualTo(getPartition().getEndOffset());
+  }
+
+  @Test
+  void addedPartitionBeginsAboveGapsOfPromotionAfterRestart() {
+    mirrorTopic(2);
+    importBatch(0, 0, 0, 0, 100);
+    promoteTopic();
+    long resumeOffset = Math.max(appendBatch(0).baseOffset(), appendBatch(1).baseOffset());
+    cluster.restartAfterPowerLoss(cluster.listNodes());
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(extendTopic(3)).isEqualTo(TopicChange.Result.APPLIED);
+
+    assertThat(appendBatch(2).baseOffset())
+        .isEqualTo(resumeOffset)
+        .isGreaterThan(MIN_PROMOTION_GAP);
+  }
+
+  @Test
+  void addedPartitionBeginsAtZeroAfterPromotionFromDrainedSource() {
+    importBatch(0, 0, 0, 0, 100);
+    promoteTopic(new AdminRequest.PromoteDrainedTopics(List.of(NAME)));
+
+    assertThat(extendTopic(2)).isEqualTo(TopicChange.Result.APPLIED);
+
     assertThat(appendBatch(1).baseOffset()).isZero();
   }
 
