@@ -21,8 +21,8 @@ from harness.support import check_condition, wait_until
 from harness.users import encode_creation, encode_grants
 
 PARTITIONS = range(4)
-# 5 * 10**11, and 8.64 * 10**10 for a day of clock skew, rounded down.
-MIN_GAP_OFFSET_COUNT = 58 * 10**10
+# 1.5 * 10**12, and 8.64 * 10**10 for a day of clock skew, rounded down.
+MIN_GAP_OFFSET_COUNT = 158 * 10**10
 
 
 def load_cluster(cluster, record_count, record_bytes=1000, partitions=PARTITIONS):

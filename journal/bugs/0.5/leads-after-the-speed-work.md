@@ -8,7 +8,6 @@ Models that tested or wrote these changes noted the following. None has been sho
 - Other nodes take a planned transfer for a failover. A proxy that stops then redirects at once, which could give librdkafka an error.
 - The client library of 0.4 ignores the hint of an acknowledgment, so a stop may not wait for it.
 - The waits for C1 at the start have a limit of 2 s each, and none in all.
-- A restore of a backup from before a promotion can resume below the promoted offsets, and partitions that are added to a promoted or restored topic get no gap above a deleted predecessor.
 - With two leader kills, a cleaner on full disks once freed nothing for 50 s. A kafka-python member twice had no assignment for 30 s after a deletion and a mirror.
 
 **Examined, and no bug:** a queued TLS handshake has no timeout [by design](../../experiments/restart-under-load.md). The queue starts one handshake per poll and serves every address in turn,

@@ -5,6 +5,7 @@ import io.flotilla.backup.store.BackupManifest;
 import io.flotilla.backup.store.Chunk;
 import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
 import io.flotilla.common.log.BatchImport;
+import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.common.log.Topic;
@@ -21,13 +22,20 @@ final class PartitionRestore {
   /** The end offset once the imports that were created so far are committed. */
   private volatile long endOffset;
 
+  /** {@code latestEndOffset} is that of a later backup, or 0. */
   PartitionRestore(
-      BackupManifest.SavedTopic savedTopic, Topic topic, int index, long backupAgeMillis) {
+      BackupManifest.SavedTopic savedTopic,
+      Topic topic,
+      int index,
+      long latestEndOffset,
+      long backupAgeMillis) {
     name = topic.name() + ":" + index;
     partitionId = topic.partitionIds()[index];
     savedKey = new PartitionKey(savedTopic.topicId(), index);
     saved = savedTopic.partitions().get(index);
-    resumeOffset = ResumeOffsets.getRestoreOffset(saved.endOffset(), backupAgeMillis);
+    resumeOffset =
+        ResumeOffsets.getRestoreOffset(
+            Math.max(saved.endOffset(), latestEndOffset), backupAgeMillis);
   }
 
   long getEndOffset() {
@@ -85,7 +93,7 @@ final class PartitionRestore {
   }
 
   private boolean isResumeOffset(long offset) {
-    return offset >= ResumeOffsets.getRestoreOffset(saved.endOffset(), /* backupAgeMillis= */ 0);
+    return ResumeOffsets.endsAtResumeOffset(new OffsetRange(saved.endOffset(), offset));
   }
 
   private BatchImport advanceEndOffset(long newEndOffset, byte[] batches) {

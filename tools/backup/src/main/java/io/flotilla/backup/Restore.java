@@ -75,6 +75,7 @@ public final class Restore {
     long backupAgeMillis = computeMaxBackupAgeMillis();
     List<Pack> packs = reader.listPacks(manifest);
     Map<PartitionKey, Long> sizes = reader.checkIndexes(manifest, packs);
+    Map<String, Long> latestEndOffsets = readLatestEndOffsets();
     Map<String, Topic> topics = createTopics();
     List<PartitionRestore> partitions = new ArrayList<>();
     Map<UUID, UUID> newTopicIds = new HashMap<>();
@@ -84,8 +85,9 @@ public final class Restore {
       if (!topic.isPublished()) {
         newTopicIds.put(saved.topicId(), topic.topicId());
       }
+      long latestEndOffset = latestEndOffsets.getOrDefault(saved.name(), 0L);
       for (int index = 0; index < saved.partitions().size(); index++) {
-        partitions.add(new PartitionRestore(saved, topic, index, backupAgeMillis));
+        partitions.add(new PartitionRestore(saved, topic, index, latestEndOffset, backupAgeMillis));
       }
     }
     ToLongFunction<PartitionRestore> getSize =
@@ -120,6 +122,28 @@ public final class Restore {
   }
 
   /**
+   * Returns the highest end offset of each topic name in the latest readable backup after the
+   * restored one, which can lack its gaps.
+   */
+  private Map<String, Long> readLatestEndOffsets() throws IOException {
+    Map<String, Long> endOffsetsByName = new HashMap<>();
+    for (long number :
+        reader.requireBackupNumbers().tailSet(manifest.number(), false).descendingSet()) {
+      try {
+        for (BackupManifest.SavedTopic topic : reader.readManifest(number).topics()) {
+          topic
+              .partitions()
+              .forEach(saved -> endOffsetsByName.merge(topic.name(), saved.endOffset(), Math::max));
+        }
+        break;
+      } catch (IOException _) {
+        // A damaged later backup can be the reason for restoring an earlier one.
+      }
+    }
+    return endOffsetsByName;
+  }
+
+  /**
    * The age raises the resume offsets, so it must be positive and grow from one restore to the
    * next, also if the machine of the backup had a later clock.
    */
@@ -145,7 +169,9 @@ public final class Restore {
       Set<Integer> importingIds = Set.copyOf(requireNonNull(topic.importState()).partitionIds());
       for (int index = 0; index < saved.partitions().size(); index++) {
         if (importingIds.contains(topic.partitionIds()[index])) {
-          partitions.add(new PartitionRestore(saved, topic, index, /* backupAgeMillis= */ 0));
+          partitions.add(
+              new PartitionRestore(
+                  saved, topic, index, /* latestEndOffset= */ 0, /* backupAgeMillis= */ 0));
         }
       }
     }

@@ -9,6 +9,7 @@ import io.flotilla.backup.store.DirectoryStore;
 import io.flotilla.backup.store.Pack;
 import io.flotilla.common.consumer.ConsumerGroupService.CommittedOffset;
 import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
+import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
 import java.nio.file.Files;
@@ -249,6 +250,39 @@ class BackupTest {
     assertThat(runRestore().endOffset).isGreaterThan(firstOffset + 5000);
   }
 
+  @Test
+  void restoreResumesAboveLaterPromotionAndRecovery() throws Exception {
+    long maxPromotionGapLength = ResumeOffsets.getPromotionGapLength(/* wallClockMillis= */ -1);
+    long recoveryOffset =
+        ResumeOffsets.getResumeOffset(ResumeOffsets.EPOCHS_PER_RECOVERY, source.endOffset);
+
+    assertThat(runRestore().endOffset)
+        .isGreaterThan(source.endOffset + maxPromotionGapLength)
+        .isGreaterThan(recoveryOffset);
+  }
+
+  @Test
+  void restoreOfEarlierBackupResumesAboveLatestOne() throws Exception {
+    source.endOffset = 1L << 50;
+    source.appendValues("f");
+    runBackup();
+
+    assertThat(new InMemoryNode().runRestore(target, 1L).endOffset).isGreaterThan(source.endOffset);
+  }
+
+  @Test
+  void restoreOfEarlierBackupToleratesDamagedLatestManifest() throws Exception {
+    source.appendValues("f");
+    runBackup();
+    try (var paths = Files.list(target.resolve("manifests"))) {
+      Files.writeString(paths.max(Path::compareTo).orElseThrow(), "damaged");
+    }
+
+    assertThat(new InMemoryNode().runRestore(target, 1L).batches)
+        .containsKey(4L)
+        .doesNotContainKey(5L);
+  }
+
   private void assertDamageIsReported(String name) {
     var verifier = new BackupVerifier(new BackupReader(new DirectoryStore(target)), NO_PROGRESS);
     assertThatThrownBy(() -> verifier.verifyBackups(_ -> {}))
@@ -259,7 +293,7 @@ class BackupTest {
   private void assertRestoreEqualsSource() throws Exception {
     InMemoryNode destination = runRestore();
     assertThat(destination.endOffset - source.endOffset)
-        .isBetween(586_400_000_000L, 587_400_000_000L);
+        .isBetween(1_586_400_000_000L, 1_587_400_000_000L);
     assertThat(destination)
         .usingRecursiveComparison()
         .comparingOnlyFields("startOffset", "batches")

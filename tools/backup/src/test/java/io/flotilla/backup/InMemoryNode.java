@@ -83,11 +83,15 @@ final class InMemoryNode implements ClusterClient.NodeTransport {
 
   /** Restores the latest backup into this node, and returns the node. */
   InMemoryNode runRestore(Path target) throws Exception {
+    return runRestore(target, /* number= */ null);
+  }
+
+  InMemoryNode runRestore(Path target, Long number) throws Exception {
     var reader = new BackupReader(new DirectoryStore(target));
     new Restore(
             createClient(),
             reader,
-            BackupSelection.selectBackup(reader, null, Set.of()),
+            BackupSelection.selectBackup(reader, number, Set.of()),
             (_, _) -> {})
         .runRestore(_ -> {});
     return this;

@@ -15,6 +15,13 @@ public final class ResumeOffsets {
   /** Exceeds the offsets that lost members can have assigned, or assign while they still run. */
   private static final long MIN_SKIPPED_OFFSET_COUNT = OFFSETS_PER_RECOVERY / 2;
 
+  /**
+   * Covers the gap of a promotion, and that of a recovery in the cluster's highest partition. Both
+   * can follow the backup.
+   */
+  private static final long MIN_RESTORE_GAP_LENGTH =
+      OFFSETS_PER_RECOVERY + MIN_SKIPPED_OFFSET_COUNT;
+
   /** Its fence epoch leaves half of the epochs unused. */
   private static final long MAX_COVERED_OFFSET = 100_000 * OFFSETS_PER_RECOVERY;
 
@@ -49,12 +56,13 @@ public final class ResumeOffsets {
   }
 
   /**
-   * Returns the next offset of a restored partition. It exceeds what the source has assigned since
-   * the backup, and what an earlier restore of the same backup has assigned.
+   * Returns the next offset of a restored partition. It exceeds what the source or its promoted
+   * mirror has assigned since the backup, and what an earlier restore of the same backup has
+   * assigned.
    */
   public static long getRestoreOffset(long savedEndOffset, long backupAgeMillis) {
     return savedEndOffset
-        + MIN_SKIPPED_OFFSET_COUNT
+        + MIN_RESTORE_GAP_LENGTH
         + Math.max(0, backupAgeMillis) * MAX_MEAN_OFFSETS_PER_MILLI;
   }
 
