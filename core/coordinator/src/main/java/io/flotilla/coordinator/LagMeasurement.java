@@ -31,27 +31,35 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One comparison of committed offsets with end offsets. It visits one group after the other, and
- * asks for each partition's end once, so no task of the node thread grows with the group count.
+ * One comparison of committed offsets with end offsets. It visits the groups in batches, and asks
+ * for each partition's end once, so no task of the node thread grows with the group count.
  */
 public final class LagMeasurement {
   private static final int PARTITIONS_PER_STEP = 256;
 
+  /** The reads of a batch share the round trip that confirms the coordinator's leadership. */
+  private static final int GROUPS_PER_BATCH = 64;
+
   /** After this, a step's remaining partitions no longer delay the others. */
   private static final long STEP_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
+
+  private record GroupOffsets(String groupId, Map<PartitionKey, CommittedOffset> offsets) {}
 
   private final Scheduler scheduler;
   private final ConsumerGroupService groups;
   private final PartitionService partitions;
   private final ClusterView view;
   private final LagSource.Request request;
+  private final boolean sumsTopics;
   private final Consumer<LagSource.Report> callback;
   private final Deque<Integer> pendingIndexes = new ArrayDeque<>();
   private final Deque<String> pendingGroupIds = new ArrayDeque<>();
+  private final Deque<GroupOffsets> fetchedGroups = new ArrayDeque<>();
   private final Set<PartitionKey> requestedKeys = new HashSet<>();
   private final Map<PartitionKey, LogService.Offsets> boundsByKey = new HashMap<>();
   private final PriorityQueue<ConsumerLag> rows =
       new PriorityQueue<>(ConsumerLag.LARGEST_FIRST.reversed());
+  private int awaitedGroupCount;
   private boolean complete = true;
   private boolean finished;
 
@@ -61,20 +69,27 @@ public final class LagMeasurement {
       PartitionService partitions,
       ClusterView view,
       LagSource.Request request,
+      boolean sumsTopics,
       Consumer<LagSource.Report> callback) {
     this.scheduler = scheduler;
     this.groups = groups;
     this.partitions = partitions;
     this.view = view;
     this.request = request;
+    this.sumsTopics = sumsTopics;
     this.callback = callback;
   }
 
+  /**
+   * With {@code sumsTopics}, a report of all groups has one row for each group, with an empty topic
+   * name, and no limit of rows.
+   */
   public static LagSource createSource(
       Scheduler scheduler,
       ConsumerGroupService groups,
       LogService logService,
-      Supplier<ClusterView> clusterViews) {
+      Supplier<ClusterView> clusterViews,
+      boolean sumsTopics) {
     return (request, callback) ->
         new LagMeasurement(
                 scheduler,
@@ -82,6 +97,7 @@ public final class LagMeasurement {
                 logService.createForwardingService(_ -> false),
                 clusterViews.get(),
                 request,
+                sumsTopics,
                 callback)
             .startMeasurement();
   }
@@ -100,37 +116,48 @@ public final class LagMeasurement {
     if (finished) {
       return;
     }
-    if (!pendingGroupIds.isEmpty()) {
-      String groupId = pendingGroupIds.remove();
-      groups.fetchOffsets(
-          groupId,
-          /* partitions= */ null,
-          skipFailure(
-              offsets ->
-                  fetchBounds(offsets.keySet().iterator(), () -> recordGroup(groupId, offsets))));
+    if (!fetchedGroups.isEmpty()) {
+      GroupOffsets group = fetchedGroups.remove();
+      fetchBounds(
+          group.offsets().keySet().iterator(), () -> recordGroup(group.groupId(), group.offsets()));
+    } else if (!pendingGroupIds.isEmpty()) {
+      fetchNextBatch();
     } else if (!pendingIndexes.isEmpty()) {
       groups.listGroupIds(
           pendingIndexes.remove(),
-          skipFailure(
-              groupIds -> {
-                pendingGroupIds.addAll(groupIds);
-                scheduler.schedule(0, this::measureNextGroup);
-              }));
+          result -> {
+            acceptResult(result, pendingGroupIds::addAll);
+            scheduler.schedule(0, this::measureNextGroup);
+          });
     } else {
       finishMeasurement(complete);
     }
   }
 
-  private <T> Consumer<GroupResult<T>> skipFailure(Consumer<T> continuation) {
-    return result -> {
-      T value = result.value();
-      if (value != null) {
-        continuation.accept(value);
-      } else {
-        complete = false;
-        scheduler.schedule(0, this::measureNextGroup);
-      }
-    };
+  private void fetchNextBatch() {
+    int groupCount = Math.min(pendingGroupIds.size(), GROUPS_PER_BATCH);
+    awaitedGroupCount = groupCount;
+    for (int i = 0; i < groupCount; i++) {
+      String groupId = pendingGroupIds.remove();
+      groups.fetchOffsets(
+          groupId,
+          /* partitions= */ null,
+          result -> {
+            acceptResult(result, offsets -> fetchedGroups.add(new GroupOffsets(groupId, offsets)));
+            if (--awaitedGroupCount == 0) {
+              scheduler.schedule(0, this::measureNextGroup);
+            }
+          });
+    }
+  }
+
+  private <T> void acceptResult(GroupResult<T> result, Consumer<T> consumer) {
+    T value = result.value();
+    if (value != null) {
+      consumer.accept(value);
+    } else {
+      complete = false;
+    }
   }
 
   private void fetchBounds(Iterator<PartitionKey> keys, Runnable continuation) {
@@ -199,15 +226,16 @@ public final class LagMeasurement {
                     endOffset,
                     lag));
           } else {
+            String topicName = sumsTopics ? "" : topic.name();
             sumsByTopic.merge(
-                topic.name(),
-                new ConsumerLag(groupId, topic.name(), null, null, null, lag),
+                topicName,
+                new ConsumerLag(groupId, topicName, null, null, null, lag),
                 LagMeasurement::addLags);
           }
         });
     for (ConsumerLag sum : sumsByTopic.values()) {
       rows.add(sum);
-      if (rows.size() > ConsumerLag.MAX_TOPIC_ROW_COUNT) {
+      if (!sumsTopics && rows.size() > ConsumerLag.MAX_TOPIC_ROW_COUNT) {
         rows.remove();
         complete = false;
       }

@@ -55,6 +55,8 @@ import io.flotilla.storage.reserve.ReservingRuntime;
 import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentStore;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -89,7 +91,8 @@ public final class Node {
   private final LogService logService;
   private final CatalogHost catalog;
   private final Coordinator consumerGroups;
-  private final LagSource lagSource;
+  private final LagSource groupLagSource;
+  private int lagMeasurementCount;
 
   private Node(NodeContext context, Cluster cluster, RecoveredStorage storage) {
     this.context = context;
@@ -207,10 +210,8 @@ public final class Node {
                 context.getMessenger()::getFormatVersion,
                 context.getTuning().coordinator()));
     consumerGroups.connectPeers(context.getMessenger());
-    lagSource =
-        LagMeasurement.createSource(
-            context.getScheduler(), consumerGroups, logService, cluster::getView);
-    LagSurvey.serveEndpoint(context.getMessenger(), lagSource);
+    groupLagSource = createLagSource(/* sumsTopics= */ true);
+    LagSurvey.serveEndpoint(context.getMessenger(), createLagSource(/* sumsTopics= */ false));
     reporter =
         new NodeReporter(
             context, cluster, host, storage.getWal(), consumerGroups, forwarder, cleaner);
@@ -248,11 +249,23 @@ public final class Node {
     return consumerGroups;
   }
 
-  /** Measures the lag of the consumer groups that this node coordinates. */
+  private LagSource createLagSource(boolean sumsTopics) {
+    return LagMeasurement.createSource(
+        context.getScheduler(), consumerGroups, logService, cluster::getView, sumsTopics);
+  }
+
+  /**
+   * Measures the total lag of each consumer group that this node coordinates. The order rotates, so
+   * that a timeout does not always omit the same groups.
+   */
   public void measureConsumerLag(long timeoutNanos, Consumer<LagSource.Report> callback) {
     List<Integer> indexes =
-        LagSurvey.mapCoordinators(cluster.getView()).getOrDefault(context.getNodeId(), List.of());
-    lagSource.measureLag(new LagSource.Request(indexes, /* group= */ null, timeoutNanos), callback);
+        new ArrayList<>(
+            LagSurvey.mapCoordinators(cluster.getView())
+                .getOrDefault(context.getNodeId(), List.of()));
+    Collections.rotate(indexes, lagMeasurementCount++);
+    groupLagSource.measureLag(
+        new LagSource.Request(indexes, /* group= */ null, timeoutNanos), callback);
   }
 
   public AdminClient getAdminClient() {

@@ -37,13 +37,12 @@ final class ClientSeries {
             : tls.getCertificate().getNotAfter().toInstant().getEpochSecond());
   }
 
-  /** Omits the groups of which a lag is unknown. */
+  /** {@code rows} has one row for each group. Omits those of which a lag is unknown. */
   static void addLags(Exposition output, List<ConsumerLag> rows) {
     Map<String, Long> lagsByGroup = new HashMap<>();
     rows.stream()
         .filter(row -> row.lag() != null)
-        .forEach(row -> lagsByGroup.merge(row.group(), requireNonNull(row.lag()), Long::sum));
-    rows.stream().filter(row -> row.lag() == null).forEach(row -> lagsByGroup.remove(row.group()));
+        .forEach(row -> lagsByGroup.put(row.group(), requireNonNull(row.lag())));
     Map<String, Long> lagsByLabel = new HashMap<>(Map.of(OTHER_GROUPS, 0L));
     lagsByGroup.entrySet().stream()
         .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
