@@ -14,8 +14,9 @@ A model-made test then lost records in two ways: a refresh overtook a waiting ca
 topic within 4 s. After its first second the refusal covers only extended topics, and lasts until a request has a new partition, since calls leave the client in order, or until a pause of 200 ms, and for 4 s at most.
 
 On two busy CPUs, the same test lost 3,045 of 5,000 calls, which outlasted those limits. An idempotent producer's calls wait in one queue, and a retry joins its end after a refresh. So the refusal of such a
-producer also needs evidence that the queue has passed: the same records in three requests that are at least 200 ms apart, a pause of 2 s, or the 65.5 s after which kafkajs fails a waiting call.
-Equal records in quick succession are no evidence. It then lost none of 5,000 or 20,000 calls on two busy CPUs.
+producer also needs evidence that the queue has passed: the same records in two refused requests, a pause of 2 s, or the 65.5 s after which kafkajs fails a waiting call.
+A run of over 16 equal requests voids that evidence. The first version took repetitions within 200 ms for distinct calls, and a model's test showed that this refused a busy producer with
+`initialRetryTime: 100` for the whole 35 s of its run. The second one stalls it for 4 s, and loses none of 5,000 or 20,000 calls on two CPUs.
 
 | Option | Why not |
 | --- | --- |
@@ -36,5 +37,5 @@ Apache Kafka 4.4 loses the same call (`kafkajs_split_calls.apache_kafka_loses_ca
 
 **Cost.** A stall of 1 to 2.5 s and up to three retries per kafkajs producer and extension of a topic that it uses, or 4 s and four retries for a busy one that uses no new partition; without retries, the calls of that second fail. An idempotent one whose concurrent calls have equal records and no new partition can fail them for up to 65.5 s, because its requests equal those of a backlog. One retry for idempotent Sarama with Produce versions 5 to 7.
 
-**Tests.** `PartitionCountFenceTest`, `KafkajsErrorsTest.extensionRefusesOnlyClientThatOmitsUnknownPartitions` and `extended_topics.calls_for_old_and_new_partition`, with 20 concurrent calls, and `kafkajs_extension_races`.
+**Tests.** `PartitionCountFenceTest`, `KafkajsErrorsTest.extensionRefusesOnlyClientThatOmitsUnknownPartitions` and `extended_topics.calls_for_old_and_new_partition`, with 20 concurrent calls, `kafkajs_extension_races` and `kafkajs_extension_stalls`.
 `call_for_new_partition_alone` is expected to fail.

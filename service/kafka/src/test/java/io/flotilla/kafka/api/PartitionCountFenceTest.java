@@ -54,9 +54,18 @@ class PartitionCountFenceTest {
   }
 
   @Test
-  void busyProducerWithoutNewPartitionIsRefusedForFourSeconds() {
+  void equalCallsBehindStallAreRefused() {
+    assertThat(isRefused(0, 0, 0)).isTrue();
+    for (int timeMillis = 1_500; timeMillis < 10_000; timeMillis += 10) {
+      assertThat(isRefused(0, 0, timeMillis)).as("timeMillis=%d", timeMillis).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 100, 300})
+  void busyProducerWithoutNewPartitionIsRefusedForFourSeconds(int backoffMillis) {
     for (int timeMillis = 0; timeMillis < 4_000; timeMillis += 10) {
-      boolean isRetryOfFirstCall = timeMillis == 300 || timeMillis == 900;
+      boolean isRetryOfFirstCall = timeMillis == backoffMillis;
       assertThat(isRefused(0, isRetryOfFirstCall ? 0 : timeMillis, timeMillis)).isTrue();
     }
 
