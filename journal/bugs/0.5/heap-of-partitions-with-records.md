@@ -9,6 +9,8 @@ Found by a model that tested the limits.
 
 **Fix.** A partition of a node's own groups counts 6 KiB instead of 2, so partitions with one segment get a third of the heap.
 The rule that lets a replacement exceed its heap as far as running nodes do now covers this difference too, or an upgraded cluster could not replace a node.
+A model that tested this found that the fullest node could still not be replaced, because only running nodes counted. A node that is down now counts too, for every heap that 0.4 would have accepted for it
+(`uneven_heap_limits`). So while a node of unknown heap is down, a replacement is limited about as in 0.4.
 
 | Option | Result |
 | --- | --- |

@@ -132,21 +132,28 @@ public final class HeapLimits {
 
   /**
    * Returns the highest estimate that replicas may give each node that has reported its heap.
-   * Release 0.4 did not count names and settings, and less for a partition, so running nodes can
+   * Release 0.4 did not count names and settings, and less for a partition, so nodes can
    * exceed their heap by those parts of the estimate. A node with at least such a heap may exceed
    * its own as far.
    */
   private static Map<Integer, Long> computeLimits(
       CatalogState state, Measurements measurements, Map<Integer, Long> currentBytes) {
+    long textHeapBytes = TEXT_EXPANSION_FACTOR * state.getTopics().getTextBytes();
+    Map<Integer, Long> formerBytes =
+        estimateBytes(state, Plan.EMPTY, RELEASE_0_4_HOSTED_PARTITION_BYTES);
     NavigableMap<Long, Long> highestBytesByHeap = new TreeMap<>();
     currentBytes.forEach(
         (nodeId, usedBytes) -> {
           long heapBytes = measurements.getMaxHeapBytes(nodeId);
-          if (heapBytes > 0 && usedBytes > heapBytes && measurements.isUp(nodeId)) {
+          if (!measurements.isUp(nodeId)) {
+            // Its heap can be unknown. It stands for the smallest one that 0.4 has accepted.
+            heapBytes =
+                Math.max(heapBytes, requireNonNull(formerBytes.get(nodeId)) - textHeapBytes);
+          }
+          if (heapBytes > 0 && usedBytes > heapBytes) {
             highestBytesByHeap.merge(heapBytes, usedBytes, Math::max);
           }
         });
-    long textHeapBytes = TEXT_EXPANSION_FACTOR * state.getTopics().getTextBytes();
     Map<Integer, Long> limitsByNode = new HashMap<>();
     for (int nodeId : currentBytes.keySet()) {
       long heapBytes = measurements.getMaxHeapBytes(nodeId);
@@ -166,11 +173,12 @@ public final class HeapLimits {
   static long estimateReplicaBytes(CatalogState state, CatalogGroup group) {
     return group.groupId() == Topology.CATALOG_GROUP_ID
         ? 0
-        : estimateReplicaBytes(state.getPartitions().countOwnedBy(group.groupId()));
+        : estimateReplicaBytes(
+            state.getPartitions().countOwnedBy(group.groupId()), HOSTED_PARTITION_BYTES);
   }
 
-  private static long estimateReplicaBytes(int partitionCount) {
-    return REPLICA_BYTES + HOSTED_PARTITION_BYTES * partitionCount;
+  private static long estimateReplicaBytes(int partitionCount, long hostedPartitionBytes) {
+    return REPLICA_BYTES + hostedPartitionBytes * partitionCount;
   }
 
   /** Returns the heap for the names of partitions in all unfinished moves. */
@@ -213,6 +221,11 @@ public final class HeapLimits {
 
   /** Returns the heap that each node needs after {@code plan}. */
   private static SortedMap<Integer, Long> estimateBytes(CatalogState state, Plan plan) {
+    return estimateBytes(state, plan, HOSTED_PARTITION_BYTES);
+  }
+
+  private static SortedMap<Integer, Long> estimateBytes(
+      CatalogState state, Plan plan, long hostedPartitionBytes) {
     Map<Integer, List<Integer>> nodeIdsByGroup = new HashMap<>();
     Map<Integer, Integer> partitionCounts = new HashMap<>();
     for (CatalogGroup group : state.getNodeGroupTable().listDataGroups()) {
@@ -248,7 +261,7 @@ public final class HeapLimits {
     }
     nodeIdsByGroup.forEach(
         (groupId, nodeIds) -> {
-          long bytes = estimateReplicaBytes(partitionCounts.getOrDefault(groupId, 0));
+          long bytes = estimateReplicaBytes(partitionCounts.getOrDefault(groupId, 0), hostedPartitionBytes);
           nodeIds.forEach(nodeId -> bytesByNode.merge(nodeId, bytes, Long::sum));
         });
     return bytesByNode;
