@@ -132,9 +132,9 @@ public final class HeapLimits {
 
   /**
    * Returns the highest estimate that replicas may give each node that has reported its heap.
-   * Release 0.4 did not count names and settings, and less for a partition, so nodes can
-   * exceed their heap by those parts of the estimate. A node with at least such a heap may exceed
-   * its own as far.
+   * Release 0.4 did not count names and settings, and less for a partition, so nodes can exceed
+   * their heap by those parts of the estimate. A node with at least such a heap may exceed its own
+   * as far.
    */
   private static Map<Integer, Long> computeLimits(
       CatalogState state, Measurements measurements, Map<Integer, Long> currentBytes) {
@@ -261,7 +261,8 @@ public final class HeapLimits {
     }
     nodeIdsByGroup.forEach(
         (groupId, nodeIds) -> {
-          long bytes = estimateReplicaBytes(partitionCounts.getOrDefault(groupId, 0), hostedPartitionBytes);
+          long bytes =
+              estimateReplicaBytes(partitionCounts.getOrDefault(groupId, 0), hostedPartitionBytes);
           nodeIds.forEach(nodeId -> bytesByNode.merge(nodeId, bytes, Long::sum));
         });
     return bytesByNode;
