@@ -12,7 +12,7 @@ from confluent_kafka.admin import AdminClient
 from harness import network
 from harness.drivers import JavaAdmin, start_java, start_kafkajs, start_python
 from harness.librdkafka import RecordingProducer
-from harness.promise import check_equal, mark_ci
+from harness.promise import check_equal, mark_ci, mark_expected_failure
 from harness.support import check_condition, start_thread
 
 RECORD_COUNT = 1000
@@ -138,6 +138,7 @@ def test_delete_topics_of_kafka_python(cluster):
     check_held_request(cluster, DELETE_TOPICS, start_driver, "delete", RECREATION)
 
 
+@mark_expected_failure
 def test_alter_configs_of_librdkafka(cluster):
     start_driver = functools.partial(start_topic_changer, cluster, "librdkafka")
     check_held_request(cluster, ALTER_CONFIGS, start_driver, "1000", [UNLIMITED_RETENTION])

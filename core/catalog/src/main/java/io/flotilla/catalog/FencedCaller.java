@@ -211,7 +211,7 @@ final class FencedCaller {
             } else if (refusal.equals(RequestFences.DESTRUCTIVE)) {
               sender.handleConflict();
               stopReason =
-                  "This request removes records of a topic that another one can have changed or created again since the previous response on this connection; check the topic, and send it again";
+                  "The topic was deleted and created again since the previous response on this connection; check the topic, and send it again";
               callback.handleResponse(null);
             } else if (overdueNanos == 0 || refusal.equals(RequestFences.EXPIRED)) {
               retryAttempt();

@@ -4,7 +4,6 @@ import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.admin.OperationState;
 import io.flotilla.catalog.state.CatalogCommand;
-import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.quota.Quota;
@@ -17,6 +16,7 @@ import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,15 +72,6 @@ public final class RecentChanges {
 
   public void recordCommand(CatalogCommand command) {
     listChanges(command).forEach(this::recordChange);
-    if (command instanceof CatalogCommand.ChangeTopics topicChanges) {
-      for (TopicChange change : topicChanges.changes()) {
-        if (change.action() instanceof TopicChange.Delete) {
-          recordChange(formatDeletion(change.name()), true);
-        } else if (change.action() instanceof TopicChange.SetRetention) {
-          recordChange(formatSettings(change.name()), true);
-        }
-      }
-    }
     while (changesBySubject.size() > MAX_SUBJECT_COUNT) {
       long evictedNanos = changesBySubject.pollFirstEntry().getValue().nanoTime();
       if (evictedNanos - completeSinceNanos > 0) {
@@ -111,50 +102,42 @@ public final class RecentChanges {
   }
 
   /**
-   * Returns whether {@code command} removes records that a change since then can have meant to
-   * keep: those of a topic that was deleted and created again, or that its new settings retain.
-   * Unlike for {@link #findConflict}, the first creation of a topic is no such change.
+   * Records the IDs of the topics that {@code command} deletes. Only its proposer calls this,
+   * because a replica that replays its log would date an old deletion to the present.
    */
-  boolean removesKeptRecords(
+  void recordDeletions(CatalogCommand command, Function<String, @Nullable Topic> findTopic) {
+    listDeletedTopics(command, findTopic)
+        .forEach(topic -> recordChange(formatDeletion(topic.name()), topic.topicId()));
+  }
+
+  /**
+   * Returns whether each topic that {@code command} deletes replaces one whose deletion was
+   * recorded since then. Unlike {@link #findConflict}, it returns false if the history is unknown,
+   * because a refusal fails the client's call for all its topics.
+   */
+  boolean deletesOnlyRecreatedTopics(
       CatalogCommand command, long sinceNanos, Function<String, @Nullable Topic> findTopic) {
+    List<Topic> topics = listDeletedTopics(command, findTopic);
+    return !topics.isEmpty() && topics.stream().allMatch(topic -> isRecreated(topic, sinceNanos));
+  }
+
+  private boolean isRecreated(Topic topic, long sinceNanos) {
+    Change deletion = changesBySubject.get(formatDeletion(topic.name()));
+    return deletion != null && deletion.conflictsWith(topic.topicId(), sinceNanos);
+  }
+
+  private static List<Topic> listDeletedTopics(
+      CatalogCommand command, Function<String, @Nullable Topic> findTopic) {
     return command instanceof CatalogCommand.ChangeTopics topicChanges
-        && topicChanges.changes().stream()
-            .anyMatch(
-                change -> removesKeptRecords(change, findTopic.apply(change.name()), sinceNanos));
-  }
-
-  private boolean removesKeptRecords(TopicChange change, @Nullable Topic topic, long sinceNanos) {
-    if (topic == null) {
-      return false;
-    }
-    boolean recreated = canHaveChanged(formatDeletion(topic.name()), sinceNanos);
-    return switch (change.action()) {
-      case TopicChange.Delete _ -> recreated;
-      case TopicChange.SetRetention configuration ->
-          (recreated || canHaveChanged(formatSettings(topic.name()), sinceNanos))
-              && keepsFewerRecords(configuration.applyTo(topic), topic);
-      default -> false;
-    };
-  }
-
-  private boolean canHaveChanged(String subject, long sinceNanos) {
-    Change last = changesBySubject.get(subject);
-    return completeSinceNanos - sinceNanos >= 0
-        || (last != null && last.nanoTime() - sinceNanos >= 0);
-  }
-
-  private static boolean keepsFewerRecords(Topic changed, Topic present) {
-    Retention limits = changed.getEffectiveRetention();
-    return (changed.isCompacted() && !present.isCompacted())
-        || !limits.equals(limits.selectLongerLimits(present.getEffectiveRetention()));
+        ? topicChanges.changes().stream()
+            .filter(change -> change.action() instanceof TopicChange.Delete)
+            .flatMap(change -> Stream.ofNullable(findTopic.apply(change.name())))
+            .toList()
+        : List.of();
   }
 
   private static String formatDeletion(String topicName) {
     return "the deletion of " + formatTopic(topicName);
-  }
-
-  private static String formatSettings(String topicName) {
-    return "the settings of " + formatTopic(topicName);
   }
 
   private static Map<String, Object> listChanges(CatalogCommand command) {

@@ -21,7 +21,7 @@ public final class RequestFences {
   /** The refusal of a fence that is too old or of another term. */
   public static final GroupResponse.Refused EXPIRED = new GroupResponse.Refused("expired");
 
-  /** The refusal of a request for which {@link RecentChanges#removesKeptRecords} holds. */
+  /** The refusal of a request for which {@link RecentChanges#deletesOnlyRecreatedTopics} holds. */
   public static final GroupResponse.Refused DESTRUCTIVE = new GroupResponse.Refused("destructive");
 
   /** The refusal of a request whose sender has lost its access. Any other names a subject. */
@@ -107,7 +107,7 @@ public final class RequestFences {
       if (subject != null) {
         refusal = new GroupResponse.Refused(subject);
       } else if (abandonedNanos > 0
-          && recentChanges.removesKeptRecords(
+          && recentChanges.deletesOnlyRecreatedTopics(
               command, fence.issuedNanos() - abandonedNanos, state::findTopic)) {
         refusal = DESTRUCTIVE;
       } else if (isExpired(fence, PROPOSAL_TIMEOUT_NANOS)) {
@@ -115,6 +115,7 @@ public final class RequestFences {
       } else if (!isAuthorized.getAsBoolean()) {
         refusal = UNAUTHORIZED;
       } else {
+        recentChanges.recordDeletions(command, state::findTopic);
         recentChanges.recordCommand(command);
         return true;
       }

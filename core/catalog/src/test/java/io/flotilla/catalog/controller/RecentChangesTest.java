@@ -10,8 +10,8 @@ import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.runtime.Scheduler;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RecentChangesTest {
@@ -72,38 +72,46 @@ class RecentChangesTest {
   }
 
   @Test
-  void heldDeletionIsRefusedOnlyAfterAnotherDeletion() {
-    changes.recordCommand(createChange(new TopicChange.SetRetention(5L, null)));
-    assertThat(removesKeptRecords(new TopicChange.Delete())).isFalse();
+  void heldDeletionIsRefusedOnlyForRecreatedTopics() {
+    CatalogCommand deletion = createChange(new TopicChange.Delete(), "auth");
+    changes.recordDeletions(deletion, name -> createTopic(name, 1));
 
-    changes.recordCommand(createChange(new TopicChange.Delete()));
-    assertThat(removesKeptRecords(new TopicChange.Delete())).isTrue();
-    assertThat(removesKeptRecords(new TopicChange.SetRetention(1L, null))).isTrue();
+    assertThat(isRefused(deletion, /* topicId= */ 2)).isTrue();
+    assertThat(isRefused(deletion, /* topicId= */ 1)).isFalse();
+    assertThat(isRefused(createChange(new TopicChange.Delete(), "auth", "other"), 2)).isFalse();
+    assertThat(changes.deletesOnlyRecreatedTopics(deletion, 1000, name -> createTopic(name, 2)))
+        .isFalse();
   }
 
   @Test
-  void heldSettingsAreRefusedOnlyIfTheyKeepLessThanLaterOnes() {
-    changes.recordCommand(createChange(new TopicChange.Extend(2)));
-    assertThat(removesKeptRecords(new TopicChange.SetRetention(1L, null))).isFalse();
-
-    changes.recordCommand(createChange(new TopicChange.SetRetention(5L, null)));
-    var compaction =
-        new TopicChange.SetRetention(null, null, Map.of("cleanup.policy", "compact"), List.of());
-    assertThat(removesKeptRecords(compaction)).isTrue();
-    assertThat(removesKeptRecords(new TopicChange.SetRetention(1L, null))).isTrue();
-    assertThat(removesKeptRecords(new TopicChange.SetRetention(null, 1L))).isTrue();
-    assertThat(removesKeptRecords(new TopicChange.SetRetention(5L, null))).isFalse();
-    assertThat(removesKeptRecords(new TopicChange.SetRetention(-1L, null))).isFalse();
+  void deletionIsNotRefusedAfterSnapshotOrReplay() {
+    CatalogCommand deletion = createChange(new TopicChange.Delete(), "auth");
+    changes.recordSnapshot();
+    changes.recordCommand(deletion);
+    assertThat(isRefused(deletion, /* topicId= */ 2)).isFalse();
   }
 
-  /** The topic has an age limit of 5 ms. */
-  private boolean removesKeptRecords(TopicChange.Action action) {
-    var topic = new Topic("auth", new UUID(1, 1), new int[] {0}, new Retention(5, -1));
-    return changes.removesKeptRecords(createChange(action), FENCE_NANOS, _ -> topic);
+  @Test
+  void changeOfSettingsIsNotRefused() {
+    changes.recordCommand(createChange(new TopicChange.SetRetention(5L, null), "auth"));
+    changes.recordDeletions(
+        createChange(new TopicChange.Delete(), "auth"), name -> createTopic(name, 1));
+    assertThat(isRefused(createChange(new TopicChange.SetRetention(1L, null), "auth"), 2))
+        .isFalse();
   }
 
-  private static CatalogCommand createChange(TopicChange.Action action) {
-    return new CatalogCommand.ChangeTopics(List.of(new TopicChange("auth", null, action)));
+  private boolean isRefused(CatalogCommand command, int topicId) {
+    return changes.deletesOnlyRecreatedTopics(
+        command, FENCE_NANOS, name -> createTopic(name, topicId));
+  }
+
+  private static Topic createTopic(String name, int topicId) {
+    return new Topic(name, new UUID(1, topicId), new int[] {0}, new Retention(5, -1));
+  }
+
+  private static CatalogCommand createChange(TopicChange.Action action, String... topicNames) {
+    return new CatalogCommand.ChangeTopics(
+        Stream.of(topicNames).map(name -> new TopicChange(name, null, action)).toList());
   }
 
   private static CatalogCommand createMove(String requestId, String partitionName) {

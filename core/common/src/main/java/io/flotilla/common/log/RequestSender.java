@@ -29,7 +29,7 @@ public interface RequestSender {
 
   /**
    * Returns the longest time that a proxy can have held the request before that. It counts only
-   * against a change that removes records, because the client may not repeat a refused request.
+   * against the deletion of a recreated topic, because the client may not repeat a refused request.
    */
   default long getHeldNanos() {
     return 0;
