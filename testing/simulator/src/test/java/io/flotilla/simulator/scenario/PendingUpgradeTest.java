@@ -50,7 +50,7 @@ final class PendingUpgradeTest extends RecoveredHistoryScenarioBase {
   @Test
   void nodeThatJoinsAfterTheUpgradeDropsNoFrame() {
     cluster.finishUpgrade(List.of());
-    cluster.createTopic("later", 1);
+    cluster.setRetentionBytes(ScenarioCluster.TOPIC_NAME, 1L << 30);
     cluster.runFor(ofSeconds(1));
 
     cluster.addNodes(1);
