@@ -99,7 +99,7 @@
 - [A recovery could leave a promoted or restored partition read-only for ever](survivor-that-missed-end-of-imports.md)
 - [librdkafka reported a truncation after a Fetch that crossed its validation](false-truncation-in-librdkafka.md)
 - [`backup --follow` waited for every retired node in turn](backup-waits-for-retired-nodes.md)
-- [The client library failed valid records under a low message limit](library-under-message-limit.md)
+- [The client library failed valid records under a low message limit (partly open)](library-under-message-limit.md)
 - [A promotion omitted a new topic, or repeated its source's gap](remaining-gaps-of-promotions.md)
 - [A coordinator with a smaller heap than its predecessor exhausted it](coordinator-with-smaller-heap.md)
 - [Creating many topics caused elections and status 503](elections-in-large-creation.md)

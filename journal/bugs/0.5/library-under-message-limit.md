@@ -1,4 +1,4 @@
-# The client library failed valid records under a low message limit
+# The client library failed valid records under a low message limit (partly open)
 
 **Found by** a model-made test of the library's division of refused batches, on real processes.
 
@@ -11,4 +11,10 @@
 
 **Cost.** Each halving of a batch, and each oversized record, takes one more round trip and a backoff of at least 10 ms.
 
-**Tests.** `ProduceErrorsTest.retryOfEachPipelinedBatchGetsItsDeferredRefusal`, `ProducerTest.refusesOnlyTheOversizedRecords`, and the cases of `deferred_refusals` and `oversized_records`.
+**Tests.** `ProduceErrorsTest.retryOfEachPipelinedBatchGetsItsDeferredRefusal`, `ProducerTest.refusesOnlyTheOversizedRecords`, the cases of `deferred_refusals`, and `oversized_records.appends_behind_oversized_record`.
+
+## Not fixed
+
+A model that tested the fix found that the whole window still fails, with an unknown outcome, if one of its attempts has met a closed connection. Nothing was lost or stored twice.
+The refusal does not prove that the earlier attempt stored nothing, because the limit can have been lowered since, so sending the later records with other sequences could duplicate them.
+Left to try: repeat them with their own sequences, and take a reported gap as that proof. `oversized_records.oversized_records_at_leader_changes` is expected to fail.
