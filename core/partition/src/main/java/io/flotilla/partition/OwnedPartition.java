@@ -703,16 +703,22 @@ public final class OwnedPartition {
       int row, int sequence, int recordCount, GroupListener listener, int batchIndex) {
     long baseOffset = producers.findBaseOffset(row, sequence, recordCount, endOffset);
     long windowStartOffset = producers.findWindowStartOffset(row, sequence, endOffset);
-    long overlappedOffset = producers.findOverlappedOffset(row, sequence, endOffset);
+    long overlappedOffset =
+        resolveProducerOffset(producers.findOverlappedOffset(row, sequence, endOffset));
     if (baseOffset >= 0) {
       listener.handleRetry(batchIndex, resolveProducerOffset(baseOffset), this);
     } else if (windowStartOffset >= 0) {
       listener.handleLateRetry(batchIndex, resolveProducerOffset(windowStartOffset), this);
-    } else if (overlappedOffset >= 0) {
-      listener.handleLateRetry(batchIndex, resolveProducerOffset(overlappedOffset) + 1, this);
+    } else if (overlappedOffset >= 0 && !isInGap(overlappedOffset)) {
+      listener.handleLateRetry(batchIndex, overlappedOffset + 1, this);
     } else {
       listener.handleAppend(batchIndex, LogError.SEQUENCE_CONFLICT, -1, this);
     }
+  }
+
+  /** No search finds a batch that a recovery has given up, so its outcome would stay unknown. */
+  private boolean isInGap(long offset) {
+    return listGaps().stream().anyMatch(new OffsetRange(offset, offset + 1)::overlapsRange);
   }
 
   /** Closes the log. The last history range of the result is this group's, if it has segments. */
