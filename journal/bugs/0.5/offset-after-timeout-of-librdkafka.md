@@ -15,4 +15,8 @@ Apache Kafka 4.4 gives the same offsets, none and 2 (`producer_faults_on_kafka.l
 
 **Option.** Withholding behind a response that took over 1 s guesses the timeout, and adds retries when a group is overloaded.
 
+**A cut-off leader: open.** In a model-made test, 12 producers at their defaults got 8 to 14 of 58,000 acknowledgments without an offset, when their leader was cut off from peers and clients for 5 s.
+The cause is a guess: the successor of a failed batch is retransmitted by TCP, and arrives after `ProduceErrors.MAX_TRANSIT_NANOS`. Left to try: remove that limit, which would cost one needless retry after a redirect.
+`isolated_acknowledgments.offsets_after_isolation` is expected to fail.
+
 **Tests.** `ProducerTraitsTest.librdkafkaGetsNoAcknowledgmentBehindTheTimeoutOfARequest`. `duplicates.offset_after_request_timeout` is expected to fail.

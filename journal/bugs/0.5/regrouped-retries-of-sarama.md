@@ -11,7 +11,7 @@ sequences stores it or finds it stored. The retry is acknowledged if the offsets
 
 **Wrong guess.** I expected to need an append with a condition on the end offset. Storing the remainder anyway is better: the producer's next batch then follows without a gap.
 
-**First version.** It also searched for an overlapped batch that a recovery had given up, so the retry timed out forever instead of failing. Seeds 7000710 and 7004279 of the simulator showed that.
+**First version.** It also searched for an overlapped batch that a recovery had given up, so the retry timed out forever instead of failing. Seed 7004279 of the simulator showed that.
 
 **What remains.** If another producer has appended in between, the retry gets `UNKNOWN_SERVER_ERROR`, with all its records stored once, and the producer continues. No answer is right there (`brokerProducer.handleSuccess`):
 
