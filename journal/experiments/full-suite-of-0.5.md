@@ -2,6 +2,7 @@
 
 **Question.** Do the system tests outside CI pass on 0.5, and where are the limits of a cluster under load? The development machine has 8 cores.
 These tests took 85 minutes on 32, and several start dozens of nodes or ten times a case's load, so they run on one machine with 32 cores.
+
 ## The tests outside CI
 
 Commit 0f372417. The 19 timed tests ran alone on 8 CPUs for 29 minutes. The other 600 ran ten at a time on 16 CPUs for 59 minutes, at a load average of 30 to 90, with 14 GB of free disk.
