@@ -19,3 +19,6 @@ The client has then read on from a valid position. A Fetch from a truncated posi
 **Cost.** 40 bytes for each partition with records in those two responses, and one more pass over their batch headers. Only clients that name their software, except Java, pay it. An append runs no new code.
 
 **Tests.** `EpochValidationTest`, and the case `false_truncations.new_epoch_at_same_node`.
+
+**A regression, fixed.** A model that tested the fix read a recovered partition across its gap, and at once sought to a position in that gap. The read extended the epoch's end, so librdkafka missed a real truncation (2 of 2 runs).
+A read that spans over 2^31 offsets now extends nothing. Test: `hidden_truncations.seek_to_lost_position_after_read`.

@@ -14,9 +14,12 @@ A model-made test then lost records in two ways: a refresh overtook a waiting ca
 topic within 4 s. After its first second the refusal covers only extended topics, and lasts until a request has a new partition, since calls leave the client in order, or until a pause of 200 ms, and for 4 s at most.
 
 On two busy CPUs, the same test lost 3,045 of 5,000 calls, which outlasted those limits. An idempotent producer's calls wait in one queue, and a retry joins its end after a refresh. So the refusal of such a
-producer also needs evidence that the queue has passed: the same records in two refused requests, a pause of 2 s, or the 65.5 s after which kafkajs fails a waiting call.
-A run of over 16 equal requests voids that evidence. The first version took repetitions within 200 ms for distinct calls, and a model's test showed that this refused a busy producer with
-`initialRetryTime: 100` for the whole 35 s of its run. The second one stalls it for 4 s, and loses none of 5,000 or 20,000 calls on two CPUs.
+producer also needs evidence that the queue has passed: the same records in three requests that are at least 200 ms apart, a pause of 2 s, or the 65.5 s after which kafkajs fails a waiting call.
+Equal records in quick succession are no evidence. It then lost none of 5,000 or 20,000 calls on two busy CPUs.
+
+A model's test showed that this refuses a busy producer with `initialRetryTime: 100` or one retry for the whole 35 s of its run (`kafkajs_extension_stalls`, an expected failure). A second version, 8fbe0cbe, took any two equal requests
+for a retry, which cut that to 4 s. Another model then lost 16,712 of 20,000 calls with two equal ones among them (`kafkajs_equal_calls`). It was undone, because a loss is worse than a stall.
+Not tried: end the refusal once nearly all requests are repetitions, as they are behind a real retry.
 
 | Option | Why not |
 | --- | --- |

@@ -12,6 +12,9 @@ public final class FetchedRanges {
   /** A read from {@code fetchOffset}, whose last batch has {@code leaderEpoch}. */
   public record Range(int partitionId, long fetchOffset, long endOffset, int leaderEpoch) {}
 
+  /** A longer range crosses the gap of a recovery, whose offsets were truncated. */
+  private static final long MAX_RANGE_LENGTH = Integer.MAX_VALUE;
+
   private List<Range> latestRanges = List.of();
 
   /** librdkafka can send one more Fetch, of other partitions, before the validation. */
@@ -32,7 +35,8 @@ public final class FetchedRanges {
       for (Range range : ranges) {
         if (range.partitionId == route.partitionId()
             && range.leaderEpoch == route.leaderEpoch()
-            && range.fetchOffset <= endOffset) {
+            && range.fetchOffset <= endOffset
+            && range.endOffset - range.fetchOffset <= MAX_RANGE_LENGTH) {
           endOffset = Math.max(endOffset, range.endOffset);
         }
       }

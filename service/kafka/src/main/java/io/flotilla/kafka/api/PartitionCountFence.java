@@ -66,20 +66,6 @@ final class PartitionCountFence {
       Supplier<Stream<TopicPartition>> partitions,
       BooleanSupplier isKafkajs,
       long nowNanos) {
-    boolean refused = decideRefusal(view, batch, partitions, isKafkajs, nowNanos);
-    // A request is no evidence for itself: it can be an equal call behind a stall of the client.
-    if (refused && retries != null && isIdempotent(batch)) {
-      retries.recordBatch(batch);
-    }
-    return refused;
-  }
-
-  private boolean decideRefusal(
-      ClusterView view,
-      byte[] batch,
-      Supplier<Stream<TopicPartition>> partitions,
-      BooleanSupplier isKafkajs,
-      long nowNanos) {
     if (knownIdLimit == UNKNOWN) {
       recordMetadata(view, nowNanos);
     }
@@ -90,6 +76,9 @@ final class PartitionCountFence {
     }
     if (!canHaveWaitingCalls(nowNanos) || !isKafkajs.getAsBoolean()) {
       return false;
+    }
+    if (refusing && retries != null && isIdempotent(batch)) {
+      retries.recordBatch(batch, nowNanos);
     }
     if (refusing && nowNanos - startNanos < MIN_REFUSAL_NANOS) {
       lastRefusalNanos = nowNanos;
@@ -128,7 +117,11 @@ final class PartitionCountFence {
   }
 
   private boolean startRefusal(byte[] batch, long nowNanos) {
-    retries = isIdempotent(batch) ? new RetryDetector() : null;
+    retries = null;
+    if (isIdempotent(batch)) {
+      retries = new RetryDetector();
+      retries.recordBatch(batch, nowNanos);
+    }
     refusing = true;
     startNanos = nowNanos;
     lastRefusalNanos = nowNanos;

@@ -1,8 +1,9 @@
 package io.flotilla.kafka.api;
 
 import io.flotilla.common.log.RecordBatches;
-import java.util.HashSet;
-import java.util.Set;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.zip.CRC32C;
 
 /**
@@ -10,35 +11,35 @@ import java.util.zip.CRC32C;
  * identify a call, because each attempt gets a new timestamp and sequence.
  */
 final class RetryDetector {
-  /** An exponential backoff allows fewer attempts, so a longer run consists of distinct calls. */
-  private static final int MAX_RUN_LENGTH = 16;
+  /** kafkajs waits longer before a retry by default, so closer requests are distinct calls. */
+  private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(200).toNanos();
 
-  private static final int MAX_CHECKSUM_COUNT = 32;
+  /** One repetition can be a second call with equal records, behind a stall of the client. */
+  private static final int MIN_ATTEMPT_COUNT = 3;
 
-  private final Set<Long> checksums = new HashSet<>();
-  private long lastChecksum;
+  private static final int MAX_CALL_COUNT = 32;
 
-  /** The number of successive batches with {@link #lastChecksum}. */
-  private int runLength;
+  private record Call(int attemptCount, long lastAttemptNanos, boolean isAmbiguous) {}
 
-  private boolean hasRepetition;
-  private boolean hasEqualCalls;
+  private final Map<Long, Call> callsByChecksum = new HashMap<>();
 
   /** {@code batch} has a complete header. */
-  void recordBatch(byte[] batch) {
-    var crc = new CRC32C();
-    crc.update(batch, RecordBatches.HEADER_BYTES, batch.length - RecordBatches.HEADER_BYTES);
-    long checksum = crc.getValue();
-    runLength = checksum == lastChecksum ? runLength + 1 : 1;
-    lastChecksum = checksum;
-    hasEqualCalls |= runLength > MAX_RUN_LENGTH;
-    hasRepetition |= checksums.contains(checksum);
-    if (checksums.size() < MAX_CHECKSUM_COUNT) {
-      checksums.add(checksum);
+  void recordBatch(byte[] batch, long nowNanos) {
+    var checksum = new CRC32C();
+    checksum.update(batch, RecordBatches.HEADER_BYTES, batch.length - RecordBatches.HEADER_BYTES);
+    Call call = callsByChecksum.get(checksum.getValue());
+    if (call != null) {
+      boolean isAmbiguous =
+          call.isAmbiguous || nowNanos - call.lastAttemptNanos < MIN_BACKOFF_NANOS;
+      callsByChecksum.put(
+          checksum.getValue(), new Call(call.attemptCount + 1, nowNanos, isAmbiguous));
+    } else if (callsByChecksum.size() < MAX_CALL_COUNT) {
+      callsByChecksum.put(checksum.getValue(), new Call(1, nowNanos, false));
     }
   }
 
   boolean hasSeenRetry() {
-    return hasRepetition && !hasEqualCalls;
+    return callsByChecksum.values().stream()
+        .anyMatch(call -> call.attemptCount >= MIN_ATTEMPT_COUNT && !call.isAmbiguous);
   }
 }

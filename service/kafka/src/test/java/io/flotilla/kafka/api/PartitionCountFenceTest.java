@@ -54,18 +54,9 @@ class PartitionCountFenceTest {
   }
 
   @Test
-  void equalCallsBehindStallAreRefused() {
-    assertThat(isRefused(0, 0, 0)).isTrue();
-    for (int timeMillis = 1_500; timeMillis < 10_000; timeMillis += 10) {
-      assertThat(isRefused(0, 0, timeMillis)).as("timeMillis=%d", timeMillis).isTrue();
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {10, 100, 300})
-  void busyProducerWithoutNewPartitionIsRefusedForFourSeconds(int backoffMillis) {
+  void busyProducerWithoutNewPartitionIsRefusedForFourSeconds() {
     for (int timeMillis = 0; timeMillis < 4_000; timeMillis += 10) {
-      boolean isRetryOfFirstCall = timeMillis == backoffMillis;
+      boolean isRetryOfFirstCall = timeMillis == 300 || timeMillis == 900;
       assertThat(isRefused(0, isRetryOfFirstCall ? 0 : timeMillis, timeMillis)).isTrue();
     }
 
