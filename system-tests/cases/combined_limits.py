@@ -249,4 +249,4 @@ def test_topic_deletion_at_group_limit(cluster):
 @mark_slow
 def test_restart_with_producers_and_groups(cluster):
     """4,000 partitions, with pairs at 87% and groups at 90% of their limit, or both at 30%."""
-    check_limits(cluster, 0.035, *((0.3, 0.3) if cluster.is_control else (0.85, 0.87)))
+    check_limits(cluster, 0.1, *((0.3, 0.3) if cluster.is_control else (0.85, 0.87)))

@@ -33,7 +33,7 @@ def list_terms(cluster):
 def test_move_beside_many_segments(cluster):
     """A group with 120,000 segments, or 1,200 in a control run, hands over 300 partitions."""
     segment_count = 1200 if cluster.is_control else 120_000
-    cluster.heap_mb, cluster.java_options = 1024, "-XX:ActiveProcessorCount=4"
+    cluster.heap_mb, cluster.java_options = 1536, "-XX:ActiveProcessorCount=4"
     cluster.initialize(3, 2)
     cluster.create_topic("auth", 2)
     cluster.create_topic("wide", 2 * segment_count)

@@ -26,4 +26,4 @@ which is inferred and was not measured.
 It is as exposed to the exit as before.
 
 **Tests.** `HeapLimitTest`, and the cases `combined_limits.one_record_per_partition` and, as an expected failure, `.partitions_producers_and_groups`. Two cases of `many_topics` follow the new limit: one expects
-its refusal after 30,000 topics instead of 70,000, and one needs 2,432 MiB instead of 2,048 for the same 320,000 topics.
+its refusal after 30,000 topics instead of 70,000, and one needs 2,432 MiB instead of 2,048 for the same 320,000 topics. `scale.move_beside_many_segments` needs 1,536 instead of 1,024 for its 240,000 partitions.
