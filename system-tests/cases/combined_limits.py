@@ -226,6 +226,7 @@ def test_one_record_per_partition(cluster):
 @mark_slow
 def test_topic_deletion_at_group_limit(cluster):
     """All coordinators are at 95% of their limit, move, and then lose the offsets of one topic."""
+    cluster.heap_mb = 768
     cluster.java_options = "-XX:ActiveProcessorCount=2 -XX:-AOTCompileEagerly"
     cluster.initialize(3, 1)
     cluster.create_topic("topic-0", 4000)
