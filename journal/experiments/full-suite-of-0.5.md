@@ -35,3 +35,17 @@ One was `commit_after_each_record`. In `migrations.order_of_switching_producers`
 ## The defect search
 
 All 83 defects were detected, in 14 minutes on 8 CPUs: 27 by their directed tests, and the others within 106 seeds.
+
+## `.ci/run --full` after the fixes
+
+It ran on 962ae710, and did not pass. The audit, the model, the defect search and the 194 system tests of CI passed. The last 13 timed tests, among them most of `tenfold_loads`, were interrupted for lack of time.
+Of the other 653, 587 passed, 16 failed, 46 failed as expected, 3 passed unexpectedly and 1 was skipped. Four integration tests failed too, because that machine's ephemeral ports begin at 16,384, where the tests' nodes listen.
+
+| Failures | Cause | Rerun |
+| --- | --- | --- |
+| `restores.names_of_lost_offsets`, `compaction_faults.scans_in_operations_and_faults`, `test_archive.demo_and_s3_backup` | The machine's disk was full. For the last one that is inferred | Pass |
+| `test_promises.recorded_run`, `faulty_seasons.secure_season`, `random_disk_faults.random_rounds`, `overtaking_operations.random_operations_beside_stopped_group`, `combined_limits.clients_producers_and_groups` | The disk was full | None |
+| `scale.move_beside_many_segments`, `combined_limits.restart_with_producers_and_groups`, `.topic_deletion_at_group_limit` | Their sizes did not fit the heap's limits | Pass with corrected sizes. The first failed an append once on overloaded CPUs |
+| `many_topics.many_topics_with_retention`, `mirror_stale_sources.once_with_only_cut_off_broker`, `producer_epochs.recovery_with_slow_commits` | Probably the load, of 40 to 80 | Pass |
+| `producer_epochs.faults_in_mixed_cluster` | Unknown. A librdkafka producer with a delivery timeout of 1.2 or 3 s still failed over a tenth of its records 5 s after the last fault | It failed 2 of 5 runs, and 0 of 4 on 0f372417, so 819951cb may have caused it |
+| `recovered_leading_gaps.deletion_that_waits_for_recovery` | Unknown. A consumer at offset 100 got 50 of the new topic's 150 records, which suggests that it began at 0, without its gap | Passed twice |
