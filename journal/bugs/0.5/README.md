@@ -116,8 +116,8 @@
 - [A command beside a cut-off node failed after one late probe](command-after-one-late-probe.md)
 - [A failover waited for the handshakes of all clients](failover-waited-for-handshakes.md)
 - [A node exhausts a heap of 128 MiB after the replay of a long WAL (changed, not confirmed)](heap-after-long-wal-replay.md)
-- [A node exhausts a heap of 128 MiB after the replay of a long WAL (open)](heap-after-long-wal-replay.md)
 - [A partition that was added after a restore or promotion reused offsets](extension-after-a-copy.md)
 - [A restore continued below the offsets of a later promotion or recovery (partly open)](restore-below-a-promotion.md)
 - [The lag metric was too low or absent with many groups or topics](lag-metric-beyond-row-limit.md)
 - [Leads after the speed work (not examined)](leads-after-the-speed-work.md)
+- [A test of the Fetch size presumed a fast poll](fetch-size-test-and-real-clock.md)

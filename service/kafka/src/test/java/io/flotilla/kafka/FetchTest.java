@@ -9,7 +9,6 @@ import io.flotilla.common.log.Topic;
 import io.flotilla.kafka.api.ApiLimits;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -154,16 +153,27 @@ class FetchTest {
 
   @Test
   void responseSizeGrowsForAHistoryReaderUpToTheLimit() throws IOException {
-    for (int i = 0; i < 40; i++) {
+    for (int i = 0; i < 100; i++) {
       client.appendBatch("auth", 0, createBatch(50_000));
     }
-    List<Integer> responseBytes = new ArrayList<>();
-    for (int i = 0; i < 4; i++) {
-      responseBytes.add(fetchFirstPartition(createFetch(topic, 0, 0)).records().sizeInBytes());
-    }
-    assertThat(responseBytes).isSorted();
-    assertThat(responseBytes.getFirst()).isLessThan(MAX_FETCH_BYTES / 4);
-    assertThat(responseBytes.getLast()).isBetween(MAX_FETCH_BYTES - 51_000, MAX_FETCH_BYTES);
+    int firstBytes = fetchHistoryBytes();
+    assertThat(firstBytes).isLessThan(MAX_FETCH_BYTES / 4);
+    assertThat(fetchHistoryBytes()).isBetween(firstBytes + 1, MAX_FETCH_BYTES);
+    // The limit is MAX_FETCH_BYTES after a poll and round trip of under 20 ms, and a multiple of
+    // it after a longer one (FetchAllowanceTest).
+    int responseBytes;
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(60).toNanos();
+    do {
+      responseBytes = fetchHistoryBytes();
+      int factor = Math.ceilDiv(responseBytes, MAX_FETCH_BYTES);
+      assertThat(factor).isBetween(1, 4);
+      assertThat(responseBytes).isGreaterThanOrEqualTo(factor * MAX_FETCH_BYTES - 51_000);
+    } while (responseBytes > MAX_FETCH_BYTES && System.nanoTime() < deadlineNanos);
+    assertThat(responseBytes).isLessThanOrEqualTo(MAX_FETCH_BYTES);
+  }
+
+  private int fetchHistoryBytes() throws IOException {
+    return fetchFirstPartition(createFetch(topic, 0, 0)).records().sizeInBytes();
   }
 
   @Test
