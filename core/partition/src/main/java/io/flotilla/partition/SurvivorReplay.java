@@ -99,7 +99,7 @@ public final class SurvivorReplay {
   public void replayCommand(byte[] command, boolean committed, Consumer<byte[]> applier) {
     if (!AppendCommand.isAppendCommand(command)) {
       if (!(GroupCommand.decode(command) instanceof GroupCommand.ReleaseRange)) {
-        applier.accept(command);
+        applyControlCommand(command, applier);
         // The command can add a partition or change its branch.
         beginBranches();
       }
@@ -115,6 +115,27 @@ public final class SurvivorReplay {
             }
             applier.accept(append);
           });
+    }
+  }
+
+  /**
+   * A seal ends the group's reference to the remote history that it has copied. The holders can
+   * have lost that history, so the group holds it too. The reconciliation drops redundant copies.
+   */
+  private void applyControlCommand(byte[] command, Consumer<byte[]> applier) {
+    List<OwnedPartition> unadoptedPartitions =
+        state.getPartitions().stream()
+            .filter(partition -> !partition.getRemoteHistory().isEmpty())
+            .toList();
+    applier.accept(command);
+    for (OwnedPartition partition : unadoptedPartitions) {
+      if (state.findPartition(partition.getOwnership()) == null) {
+        for (HistoryRange range : partition.getRemoteHistory()) {
+          holdCopy(
+              new PartitionEpoch(partition.getPartitionId(), range.holderEpoch()),
+              range.segments());
+        }
+      }
     }
   }
 

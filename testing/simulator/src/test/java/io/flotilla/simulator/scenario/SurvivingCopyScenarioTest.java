@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.common.log.Retention;
+import io.flotilla.node.checkpoint.SegmentReferences;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import io.flotilla.storage.segment.SegmentExtent;
@@ -34,6 +35,32 @@ class SurvivingCopyScenarioTest extends RecoveredHistoryScenarioBase {
 
     client.assertCompleteLog(client::findLeader);
     finishMoves();
+  }
+
+  @Test
+  void keepsCopiedHistoryOfPartitionThatTheReplaySeals() {
+    List<SimulatedNode> voters = cluster.listVoters(DESTINATION);
+    SimulatedNode survivor = voters.get(1);
+    frames.dropFrames(frame -> frame.isSegmentChunk() && !frame.isAddressedTo(survivor));
+    activateMove(DESTINATION);
+    client.appendBatches(3);
+    cluster.runFor(ofSeconds(3));
+    assertThat(findPartition(DESTINATION).getRemoteHistory()).isNotEmpty();
+    List<SimulatedNode> holderNodes = cluster.listVoters(SOURCE);
+    voters.getLast().getMachine().crashProcess();
+    submitMove(THIRD_GROUP);
+    cluster.waitUntil(() -> hasUnappliedSeal(survivor));
+    voters.getFirst().getMachine().crashProcess();
+    crashNodes(holderNodes);
+    frames.stopDropping();
+    assertThat(hasUnappliedSeal(survivor)).isTrue();
+
+    recoverGroups(SOURCE, DESTINATION);
+    cluster.runFor(CHECKPOINT_DURATION);
+
+    assertThat(getRecovery().lostOffsets()).isEmpty();
+    client.assertCompleteLog(client::findLeader);
+    resumePartitions();
   }
 
   @Test
@@ -185,6 +212,13 @@ class SurvivingCopyScenarioTest extends RecoveredHistoryScenarioBase {
     assertThat(client.findLeader().getNodeId())
         .isEqualTo(cluster.waitForLeader(THIRD_GROUP).getNodeId());
     finishMoves();
+  }
+
+  private static boolean hasUnappliedSeal(SimulatedNode node) {
+    return SegmentReferences.listControlCommands(
+            ScenarioCluster.findReplica(node, DESTINATION).getRaft().listUnappliedEntries())
+        .stream()
+        .anyMatch(command -> GroupCommand.decode(command) instanceof GroupCommand.Seal);
   }
 
   private byte[] readSegmentFile(SimulatedNode node, SegmentId id) {
