@@ -83,8 +83,7 @@ public final class DataRequestHandler {
                   create.firstOffsetsById()),
               GroupResponse.Accepted::new,
               responder);
-      case GroupRequest.DeletePartitions delete ->
-          deletePartitions(group, delete.partitionIds(), responder);
+      case GroupRequest.DeletePartitions delete -> deletePartitions(group, delete, responder);
       case GroupRequest.StartMoves start ->
           drivers
               .handoff()
@@ -403,9 +402,17 @@ public final class DataRequestHandler {
 
   /**
    * A repeated request finds no partition, and gets the bound of all that the group has deleted.
+   * The end offsets of a suspended group can be below those that its lost members have assigned.
    */
   private static void deletePartitions(
-      DataGroup group, int[] partitionIds, Consumer<GroupResponse> responder) {
+      DataGroup group, GroupRequest.DeletePartitions request, Consumer<GroupResponse> responder) {
+    if (group.getState().getRecovery().isSuspended()) {
+      responder.accept(
+          new GroupResponse.Refused(
+              "The group is suspended until its recovery ends: groupId=" + request.groupId()));
+      return;
+    }
+    int[] partitionIds = request.partitionIds();
     boolean recordsEndOffset = group.getFormatVersion() >= 5;
     Map<Integer, @Nullable OwnedPartition> partitionsById = new TreeMap<>();
     if (recordsEndOffset) {
@@ -416,15 +423,14 @@ public final class DataRequestHandler {
         group,
         new GroupCommand.DeletePartitions(
             partitionIds, /* recordsLeaderEpoch= */ true, recordsEndOffset),
-        () -> describeDeletion(group.getState(), partitionsById),
+        () -> describeDeletion(group.getState(), request.fenceEpoch(), partitionsById),
         responder);
   }
 
   private static GroupResponse describeDeletion(
-      GroupState state, Map<Integer, @Nullable OwnedPartition> partitionsById) {
+      GroupState state, int fenceEpoch, Map<Integer, @Nullable OwnedPartition> partitionsById) {
     Map<Integer, Long> endOffsetsById = new TreeMap<>();
     // A missing partition was deleted by an earlier request, or was lost in a recovery.
-    int fenceEpoch = state.getRecovery().getFenceEpoch();
     long maxMissingEndOffset =
         Math.max(
             state.getMaxDeletedEndOffset(),

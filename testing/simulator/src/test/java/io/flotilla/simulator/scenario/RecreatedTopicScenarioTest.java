@@ -7,9 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.cluster.protocol.ControlEndpoints;
+import io.flotilla.cluster.protocol.GroupRequest;
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.common.log.Topic;
+import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recreated topic starts above the leader epochs and the offsets of the deleted one. */
 final class RecreatedTopicScenarioTest extends RecoveryScenarioBase {
@@ -60,6 +68,58 @@ final class RecreatedTopicScenarioTest extends RecoveryScenarioBase {
         cluster.waitForLeader(CATALOG).findNode().getClusterView().getTopics().get(TOPIC_NAME);
     client = new ScenarioClient(cluster, topic.partitionIds()[0]);
     client.forgetBatchesFrom(endOffset);
+  }
+
+  /** The deletion reaches the restarted group before the fence. A survivor has a shorter log. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void offsetsRiseAfterDeletionThatPrecedesReconciliation(boolean hasSurvivor) {
+    cluster.setAdminNode(cluster.waitForLeader(CATALOG));
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    loseMajorityAfter(voters, () -> client.appendBatches(5));
+    if (!hasSurvivor) {
+      crashNodes(List.of(voters.getLast()));
+    }
+    long endOffset = client.getEndOffset();
+    frames.dropFrames(frame -> frame.findGroupRequest() instanceof GroupRequest.Reconcile);
+    CompletableFuture<AdminResponse> deletion =
+        cluster.sendAdminRequest(new AdminRequest.DeleteTopic(TOPIC_NAME, null));
+    cluster.runFor(ofSeconds(1));
+    requestRecovery(SOURCE, false, AdminResponse.RecoveryPlan.class);
+    cluster.waitForLeader(SOURCE);
+    cluster.runFor(ofSeconds(5));
+    frames.stopDropping();
+    recoverGroups();
+    cluster.waitForResult(deletion);
+
+    createTopic(TOPIC_NAME, 1);
+
+    long firstOffset = describeTopic(TOPIC_NAME).partitions().getFirst().endOffset();
+    assertThat(firstOffset).isGreaterThanOrEqualTo(endOffset);
+    cluster.runFor(ofSeconds(1));
+    Topic topic =
+        cluster.waitForLeader(CATALOG).findNode().getClusterView().getTopics().get(TOPIC_NAME);
+    client = new ScenarioClient(cluster, topic.partitionIds()[0]);
+    client.forgetBatchesFrom(firstOffset);
+  }
+
+  /** A recovered catalog can name a former owner, which has not received the fence yet. */
+  @Test
+  void formerOwnerReportsResumeOffsetOfRequestedFence() {
+    int partitionId = client.getPartitionId();
+    int fenceEpoch = ResumeOffsets.EPOCHS_PER_RECOVERY;
+    movePartition(DESTINATION);
+
+    GroupResponse response =
+        cluster.callNode(
+            cluster.waitForLeader(SOURCE),
+            ControlEndpoints.GROUP,
+            new GroupRequest.DeletePartitions(
+                SOURCE, new int[] {partitionId}, /* generation= */ 0, fenceEpoch));
+
+    assertThat(((GroupResponse.Deleted) response).endOffsetsById())
+        .containsEntry(
+            partitionId, ResumeOffsets.getResumeOffset(fenceEpoch, /* knownEndOffset= */ 0));
   }
 
   private void createTopic(String name, int partitionCount) {

@@ -335,9 +335,15 @@ final class ScenarioCluster {
     return waitForResult(response);
   }
 
-  <R extends AdminResponse> R executeAdminRequest(AdminRequest request, Class<R> expectedType) {
+  /** Does not wait for the response. */
+  CompletableFuture<AdminResponse> sendAdminRequest(AdminRequest request) {
     CompletableFuture<AdminResponse> response = new CompletableFuture<>();
     adminCaller.execute(request, response::complete);
+    return response;
+  }
+
+  <R extends AdminResponse> R executeAdminRequest(AdminRequest request, Class<R> expectedType) {
+    CompletableFuture<AdminResponse> response = sendAdminRequest(request);
     assertThat(waitForResult(response)).isInstanceOf(expectedType);
     return expectedType.cast(response.join());
   }
