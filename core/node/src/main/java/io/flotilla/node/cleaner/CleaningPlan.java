@@ -24,6 +24,11 @@ record CleaningPlan(
     OffsetRange dirtyOffsets,
     long expiredTombstoneOffset,
     boolean lowSpace) {
+  /** Returns whether a pass that has left {@code cleanEndOffset} has ended at a full key map. */
+  boolean isPartlyCleaned(long cleanEndOffset) {
+    return dirtyOffsets.startOffset() < cleanEndOffset && cleanEndOffset < dirtyOffsets.endOffset();
+  }
+
   /** Returns null unless a pass is due. */
   static @Nullable CleaningPlan findPlan(
       Topic topic, ServingGroup group, OwnedPartition partition, boolean lowSpace) {

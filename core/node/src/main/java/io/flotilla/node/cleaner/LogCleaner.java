@@ -55,6 +55,9 @@ public final class LogCleaner {
   /** By partition ID. */
   private final Map<Integer, CleanerStall> stalls = new TreeMap<>();
 
+  /** Whether a pass of the current round has ended at a full key map. */
+  private boolean hasBacklog;
+
   public LogCleaner(
       NodeRuntime runtime,
       Scheduler scheduler,
@@ -110,8 +113,10 @@ public final class LogCleaner {
             : partition.findCleanedOffsets());
   }
 
+  /** A backlog continues in a further round, so that every other partition has a turn before. */
   private void scheduleRound(CleanerContext cleaner) {
-    scheduler.schedule(tuning.retentionIntervalNanos(), () -> startRound(cleaner));
+    scheduler.schedule(hasBacklog ? 0 : tuning.retentionIntervalNanos(), () -> startRound(cleaner));
+    hasBacklog = false;
   }
 
   private void startRound(CleanerContext cleaner) {
@@ -171,7 +176,10 @@ public final class LogCleaner {
             group,
             partition,
             plan,
-            callback)
+            stall -> {
+              hasBacklog |= plan.isPartlyCleaned(partition.getCleaningProgress().cleanEndOffset());
+              callback.handleEnd(stall);
+            })
         .startPass();
   }
 
