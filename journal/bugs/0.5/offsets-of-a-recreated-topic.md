@@ -33,6 +33,12 @@ A model-made test of the fix found five more:
 | A deletion that waits for an empty recovery leaves no end offset | The recovered group lacks the partition, and its bound is 0 | Fixed. For a missing partition, a group that knows a recovery reports at least its resume offset, so the successor begins at 10^12 or later; `recovered_leading_gaps.deletion_that_waits_for_recovery` |
 | librdkafka members with `latest` skip the first records | They name only existing topics in JoinGroup | [Fixed for a recreated topic](topic-missing-from-a-subscription.md) |
 
+**A deletion that overtook the reconciliation.** `deletion_that_waits_for_recovery` still failed 1 of 3 runs. The controller sends the waiting deletion and the recovery's fence to the restarted group independently.
+If the deletion came first, an empty group knew no recovery and reported 0. A survivor reported its own end offset until the reconciliation had relinquished the partition: 42 instead of 54 in the test.
+A suspended group now refuses deletions, and the bound of a missing partition follows from the request's fence epoch, because a recovered catalog can name a former owner that is not fenced yet.
+The request's epoch alone would not suffice, since a request from before the recovery can reach the restarted group. Deferring all deletions in the controller has the same hole, and would delay those of healthy groups.
+The name of such a topic is free only after the reconciliation, which needs a leader in every group. `RecreatedTopicScenarioTest.offsetsRiseAfterDeletionThatPrecedesReconciliation` and `.formerOwnerReportsResumeOffsetOfRequestedFence` fail without the fix.
+
 **A failed attempt for mirrored topics.** Commit "Close the remaining gaps of mirrors, promotions and restores" brought `ServedPositions` back for a mirrored successor of another source, which fixed `mirrored_names`. A model-made test then ran the
 documented failback, whose successor has another source but the same records. At their default reset policy, a connected kafka-python consumer and a kafkajs member skipped all 50 records of the standby. That is the likelier case, so the change was undone,
 and `mirrored_names.position_stays_valid_in_failback` keeps it out. Only a comparison of the last served batch with the successor's could tell the two apart, and only on the same connection. Refusing the name would end the failback.
