@@ -13,13 +13,13 @@ Three models tested 0f372417 on real processes for about an hour, and three more
 | Promises | A restore continued below the offsets of a later promotion | Fixed for one promotion or recovery |
 | Failover | librdkafka's offset query failed at a proxy | Fixed |
 | Failover | kafkajs's admin calls failed beside a node in maintenance | Fixed |
-| Failover | librdkafka got no offset for some records after a leader was cut off | Open |
+| Failover | librdkafka got no offset for some records after a leader was cut off | [Fixed](../bugs/0.5/offset-after-timeout-of-librdkafka.md) |
 | Fixes | kafka-python's AlterConfigs was dropped without a proxy | That rule is undone |
 | Fixes | An upgraded cluster could not replace its fullest node | Fixed |
 | Fixes | [kafkajs was refused for a minute, and the repair lost records](../bugs/0.5/kafkajs-after-extension.md) | The repair is undone |
 | Fixes | [librdkafka missed a real truncation after a seek](../bugs/0.5/false-truncation-in-librdkafka.md) | Fixed |
 | Fixes | The library fails records behind an oversized one when its connection fails | Open |
-| Fixes | kafka-python 2.3 stored 4 to 6 of 30 records in 20 s under a quota that allows all in 11 s, also before these fixes. With `api_version=(1, 1)`, which ends its own throttling, it stored all. It was not run on Kafka | Open |
+| Fixes | kafka-python 2.3 stored 4 to 6 of 30 records in 20 s under a quota that allows all in 11 s, also before these fixes. With `api_version=(1, 1)`, which ends its own throttling, it stored all. It was not run on Kafka | [Fixed](../bugs/0.5/throttle-time-of-kafka-python.md) |
 
 ## What held
 

@@ -4,7 +4,7 @@ import time
 
 from harness import network
 from harness.librdkafka import RecordingProducer
-from harness.promise import check_equal, mark_expected_failure, mark_slow
+from harness.promise import check_equal, mark_slow
 from harness.support import log_event
 
 PRODUCER_COUNT = 12
@@ -13,7 +13,6 @@ ISOLATION_SECONDS = 5
 
 
 @mark_slow
-@mark_expected_failure
 def test_offsets_after_isolation(cluster):
     """No request times out in the client. A control run isolates no node."""
     cluster.initialize(3, 1)

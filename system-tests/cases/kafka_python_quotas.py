@@ -5,7 +5,7 @@ import os
 
 import kafka
 
-from harness.promise import check_equal, mark_expected_failure
+from harness.promise import check_equal
 from harness.support import log_event, poll_until
 from harness.users import create_certified_user
 
@@ -31,7 +31,6 @@ def check_producer(cluster, settings):
     check_equal(f"{acknowledged_count=}", f"acknowledged_count={RECORD_COUNT}")
 
 
-@mark_expected_failure
 def test_with_tls(cluster):
     cluster.enable_tls()
     cluster.initialize(1, 1)
@@ -39,7 +38,6 @@ def test_with_tls(cluster):
     check_producer(cluster, {"security_protocol": "SSL", "ssl_context": context})
 
 
-@mark_expected_failure
 def test_without_tls(cluster):
     cluster.initialize(1, 1)
     check_producer(cluster, {})

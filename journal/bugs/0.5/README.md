@@ -89,6 +89,7 @@
 - [The retry of a deleted batch timed out, so Kafka Streams counted twice (partly open)](retry-of-deleted-batch.md)
 - [A producer without batches in its partition failed](resumed-producers.md)
 - [librdkafka reported no offset after a timeout (partly open)](offset-after-timeout-of-librdkafka.md)
+- [kafka-python 2.3 stopped sending under a quota](throttle-time-of-kafka-python.md)
 - [Sarama got a permanent error for stored records (partly open)](regrouped-retries-of-sarama.md)
 - [Sarama could not read a partition with a zstd batch](zstd-for-old-fetch-versions.md)
 - [An automatic replacement ignored the heap of its target](replacement-beyond-heap.md)

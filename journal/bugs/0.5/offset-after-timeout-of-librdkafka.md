@@ -4,7 +4,7 @@
 
 **Symptom.** A stored record is reported with offset -1001.
 
-**Cause.** If a batch fails retriably and the next one succeeds, librdkafka infers the first one's delivery. A node therefore withholds the acknowledgments behind an error. Two errors escaped that rule.
+**Cause.** If a batch fails retriably and the next one succeeds, librdkafka infers the first one's delivery. A node therefore withholds the acknowledgments behind an error. Three cases escaped that rule.
 
 **The request's `timeout_ms`: fixed.** That response was written without `ProduceErrors`. It now takes the same path as every other. It costs up to four more retries after such a timeout.
 
@@ -15,8 +15,10 @@ Apache Kafka 4.4 gives the same offsets, none and 2 (`producer_faults_on_kafka.l
 
 **Option.** Withholding behind a response that took over 1 s guesses the timeout, and adds retries when a group is overloaded.
 
-**A cut-off leader: open.** In a model-made test, 12 producers at their defaults got 8 to 14 of 58,000 acknowledgments without an offset, when their leader was cut off from peers and clients for 5 s.
-The cause is a guess: the successor of a failed batch is retransmitted by TCP, and arrives after `ProduceErrors.MAX_TRANSIT_NANOS`. Left to try: remove that limit, which would cost one needless retry after a redirect.
-`isolated_acknowledgments.offsets_after_isolation` is expected to fail.
+**A cut-off leader: fixed.** In a model-made test, 12 producers at their defaults got 8 to 14 of 58,000 acknowledgments without an offset, when their leader was cut off from peers and clients for 5 s.
+A node withheld only the acknowledgments of requests that arrived within 1 s of the error, but TCP can retransmit a pipelined request much later. The rule now uses no clock: a batch is withheld if its first sequence
+follows the last one of a failed or withheld batch on that connection. It also covers retriable refusals before the submission. The case then had 0 of 59,296, and 8 without the fix.
+It costs one needless retry if a producer sends just the failed batch to another node, and the next one here again. Removing only the time limit would have cost that retry at every return to a former leader.
 
-**Tests.** `ProducerTraitsTest.librdkafkaGetsNoAcknowledgmentBehindTheTimeoutOfARequest`. `duplicates.offset_after_request_timeout` is expected to fail.
+**Tests.** `ProduceErrorsTest.delayedSuccessorOfFailedBatchIsAcknowledgedOnlyAtItsRetry`, `isolated_acknowledgments.offsets_after_isolation` and
+`ProducerTraitsTest.librdkafkaGetsNoAcknowledgmentBehindTheTimeoutOfARequest`. `duplicates.offset_after_request_timeout` is expected to fail.

@@ -25,6 +25,7 @@ public final class ClientProfile {
   private static final int KAFKAJS_API_VERSIONS_VERSION = 2;
   private static final int KAFKAJS_METADATA_VERSION = 6;
   private static final int SARAMA_METADATA_VERSION = 5;
+  private static final int KAFKA_PYTHON_MAX_VERSION = 8;
 
   private enum Software {
     /** No ApiVersions request, or that of kafkajs, which sends it on its first connection only. */
@@ -185,6 +186,21 @@ public final class ClientProfile {
   /** librdkafka infers from an acknowledgment that the producer's earlier batches are stored. */
   public boolean canInferAcknowledgments() {
     return canBeLibrdkafka();
+  }
+
+  /**
+   * Returns whether the request can be from a producer of kafka-python 2.3, whose sender sets no
+   * timer for the end of a throttle time. It waits until the next record, or until a batch expires.
+   * The node enforces the quota without the client's help.
+   */
+  public boolean stallsAtThrottleTime(Api api, short version) {
+    return software != Software.JAVA
+        && software != Software.LIBRDKAFKA
+        && switch (api) {
+          case PRODUCE, METADATA -> version == KAFKA_PYTHON_MAX_VERSION;
+          case INIT_PRODUCER_ID -> !api.isFlexible(version);
+          default -> false;
+        };
   }
 
   /** See {@link FetchedRanges}. The Java client discards a Fetch that crosses a validation. */

@@ -199,7 +199,9 @@ public record Request(
       int bodyPosition = output.writerIndex();
       bodyWriter.accept(output);
       int throttleMillis = connection.getAccount().recordResponse(api, output.readableBytes());
-      if (throttleMillis > 0 && api.startsWithThrottleTime(getBodyVersion())) {
+      if (throttleMillis > 0
+          && api.startsWithThrottleTime(getBodyVersion())
+          && !client.profile.stallsAtThrottleTime(api, version)) {
         output.setInt(bodyPosition, throttleMillis);
       }
       WireWriter.finishFrame(output, framePosition);

@@ -71,6 +71,7 @@ final class PartitionAppend implements LogService.AppendCallback {
     copy.producerId = producerId;
     copy.producerEpoch = producerEpoch;
     copy.baseSequence = baseSequence;
+    copy.recordCount = recordCount;
     // The errors of a connection keep the names of submitted appends.
     copy.submitted = TopicLookup.isValidName(topicName);
     copy.outcome = LogError.OUTCOME_UNKNOWN;

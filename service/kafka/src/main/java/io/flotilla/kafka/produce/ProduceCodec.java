@@ -76,7 +76,9 @@ final class ProduceCodec {
       }
       writer.writeNoTaggedFields();
     }
-    output.writeInt(operation.client.connection.getAccount().recordResponse(Api.PRODUCE, 0));
+    int throttleMillis = operation.client.connection.getAccount().recordResponse(Api.PRODUCE, 0);
+    output.writeInt(
+        operation.client.profile.stallsAtThrottleTime(Api.PRODUCE, version) ? 0 : throttleMillis);
     if (hasLeaderHint) {
       writer.writeOnlyTaggedField(
           NODE_ENDPOINTS_TAG, encodeEndpoints(operation, clusterViews.get()));

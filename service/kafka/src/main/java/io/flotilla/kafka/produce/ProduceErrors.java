@@ -1,7 +1,5 @@
 package io.flotilla.kafka.produce;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.ProducerTraits;
@@ -28,9 +26,6 @@ final class ProduceErrors {
    */
   private static final int MAX_HISTORY_COUNT = 2048;
 
-  /** A request that arrives later was sent after the client had the error. */
-  private static final long MAX_TRANSIT_NANOS = SECONDS.toNanos(1);
-
   /**
    * librdkafka's own code for a delivery timeout. No other code fails just one batch and reports
    * its records as possibly persisted.
@@ -55,10 +50,8 @@ final class ProduceErrors {
     /** {@link ClusterView#getNextPartitionId} at the latest response. */
     int nextPartitionId;
 
-    /** The first sequence of the latest batch, if that has had a retriable error. */
-    int failedSequence = NO_SEQUENCE;
-
-    long failureNanos;
+    /** The sequence behind the latest batch, if the client will retry it or a predecessor. */
+    int withheldSequence = NO_SEQUENCE;
 
     /** The first sequences of the latest batches whose permanent refusals are deferred. */
     List<Integer> deferredSequences = List.of();
@@ -85,7 +78,7 @@ final class ProduceErrors {
     }
 
     boolean hasFailure() {
-      return failedSequence != NO_SEQUENCE
+      return withheldSequence != NO_SEQUENCE
           || !deferredSequences.isEmpty()
           || gapPartitionId != TopicLookup.NO_PARTITION;
     }
@@ -135,8 +128,7 @@ final class ProduceErrors {
   }
 
   /** With {@code deferringRefusals}, a permanent refusal is reported only at the batch's retry. */
-  void adaptError(
-      PartitionAppend append, boolean deferringRefusals, long arrivalNanos, long nowNanos) {
+  void adaptError(PartitionAppend append, boolean deferringRefusals, long nowNanos) {
     if (append.producerId <= RecordBatches.NO_PRODUCER_ID
         || (histories.isEmpty() && !append.hasError() && !profile.stopsAtSequenceGap())) {
       return;
@@ -148,14 +140,15 @@ final class ProduceErrors {
     }
     if (append.submitted) {
       adaptSequenceError(append, history, nowNanos);
-      if (profile.canInferAcknowledgments()) {
-        withholdAcknowledgment(append, history, arrivalNanos, nowNanos);
-      }
     } else {
       history.gapPartitionId = TopicLookup.NO_PARTITION;
       if (deferringRefusals) {
         deferRefusal(append, history);
       }
+    }
+    if (profile.canInferAcknowledgments()
+        && (append.submitted || TopicLookup.isValidName(append.topicName))) {
+      withholdAcknowledgment(append, history);
     }
     if (profile.stopsAtSequenceGap()) {
       replaceFatalError(append, history);
@@ -225,21 +218,22 @@ final class ProduceErrors {
   /**
    * Fails the batches that were pipelined behind one with a retriable error. The client would
    * report the failed batch as stored, without an offset. Instead it retries all of them, and each
-   * gets its offset.
+   * gets its offset. Such a batch continues the sequences of its predecessor on the connection, and
+   * the network can delay it for any time.
    */
-  private static void withholdAcknowledgment(
-      PartitionAppend append, History history, long arrivalNanos, long nowNanos) {
-    if (!append.hasError()
-        && history.failedSequence != NO_SEQUENCE
-        && RecordBatches.subtractSequences(append.baseSequence, history.failedSequence) > 0
-        && arrivalNanos - history.failureNanos < MAX_TRANSIT_NANOS) {
+  private static void withholdAcknowledgment(PartitionAppend append, History history) {
+    boolean followsFailure =
+        history.withheldSequence != NO_SEQUENCE && append.baseSequence == history.withheldSequence;
+    if (followsFailure && !append.hasError()) {
       append.error = Errors.REQUEST_TIMED_OUT;
       append.errorMessage =
           "An earlier batch of producerId=%d needs a retry".formatted(append.producerId);
       append.baseOffset = -1;
     }
-    history.failedSequence = append.hasRetriableError() ? append.baseSequence : NO_SEQUENCE;
-    history.failureNanos = nowNanos;
+    history.withheldSequence =
+        followsFailure || append.hasRetriableError()
+            ? (append.baseSequence + append.recordCount) & Integer.MAX_VALUE
+            : NO_SEQUENCE;
   }
 
   /**

@@ -176,7 +176,6 @@ final class ProduceOperation extends PipelinedResponse {
       errors.adaptError(
           appends.get(i),
           /* deferringRefusals= */ !transactional && !mode.dependsOnForwarding(),
-          arrivalNanos,
           nowNanos);
     }
     if (client.policy.hasSplitCalls()) {

@@ -1,5 +1,6 @@
 package io.flotilla.kafka.produce;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.common.log.LogError;
@@ -45,6 +46,51 @@ class ProduceErrorsTest {
     }
   }
 
+  @Test
+  void delayedSuccessorOfFailedBatchIsAcknowledgedOnlyAtItsRetry() {
+    profile.recordApiVersionsRequest((short) 3, "other");
+    long delayNanos = MINUTES.toNanos(1);
+
+    adaptError(createBatch(0, LogError.OUTCOME_UNKNOWN), 0);
+
+    assertThat(adaptError(createBatch(10, LogError.NONE), delayNanos))
+        .isEqualTo(Errors.REQUEST_TIMED_OUT);
+    assertThat(adaptError(createBatch(20, LogError.NONE), 2 * delayNanos))
+        .isEqualTo(Errors.REQUEST_TIMED_OUT);
+    for (int baseSequence = 0; baseSequence <= 30; baseSequence += 10) {
+      assertThat(adaptError(createBatch(baseSequence, LogError.NONE), 2 * delayNanos))
+          .isEqualTo(Errors.NONE);
+    }
+  }
+
+  @Test
+  void refusalBeforeSubmissionWithholdsTheNextAcknowledgment() {
+    profile.recordApiVersionsRequest((short) 3, "other");
+    PartitionAppend refused = createBatch(Integer.MAX_VALUE - 4, LogError.NOT_LEADER);
+    refused.submitted = false;
+
+    adaptError(refused, 0);
+
+    assertThat(adaptError(createBatch(5, LogError.NONE), 0)).isEqualTo(Errors.REQUEST_TIMED_OUT);
+  }
+
+  @Test
+  void producerThatHasContinuedAtAnotherNodeIsAcknowledged() {
+    profile.recordApiVersionsRequest((short) 3, "other");
+
+    adaptError(createBatch(0, LogError.NOT_LEADER), 0);
+
+    assertThat(adaptError(createBatch(20, LogError.NONE), 0)).isEqualTo(Errors.NONE);
+  }
+
+  /** Returns a batch of 10 records. */
+  private static PartitionAppend createBatch(int baseSequence, LogError outcome) {
+    PartitionAppend append = createAppend(1, 7, outcome);
+    append.baseSequence = baseSequence;
+    append.recordCount = 10;
+    return append;
+  }
+
   private boolean isGapPermanent(
       int partitionId, long producerId, int producerEpoch, long nowNanos) {
     PartitionAppend append = createAppend(partitionId, producerId, LogError.SEQUENCE_GAP);
@@ -53,7 +99,7 @@ class ProduceErrorsTest {
   }
 
   private Errors adaptError(PartitionAppend append, long nowNanos) {
-    errors.adaptError(append, /* deferringRefusals= */ true, nowNanos, nowNanos);
+    errors.adaptError(append, /* deferringRefusals= */ true, nowNanos);
     return append.error;
   }
 
