@@ -41,6 +41,8 @@ class FormatFixtureIT {
   @ValueSource(ints = {1, 2, 3, 4})
   void opensFixture(int version) throws Exception {
     runTar("--extract", version);
+    checkpointed.setFormatVersion(version);
+    logged.setFormatVersion(version);
     cluster.hideVolatileMarkers();
     TestProcess start = cluster.startCommand("local start --directory cluster");
     // Extracted files have new change times, so the nodes treat them as possible copies.

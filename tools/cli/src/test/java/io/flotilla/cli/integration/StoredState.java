@@ -40,8 +40,13 @@ final class StoredState {
     this.name = name;
   }
 
+  /** Sets the format version that the cluster had when this state was written. */
+  void setFormatVersion(int formatVersion) {
+    firstOffset = formatVersion >= 5 ? 1 : 0;
+  }
+
   void writeState() throws Exception {
-    firstOffset = cluster.runJson("status").path("format_version").asInt(0) >= 5 ? 1 : 0;
+    setFormatVersion(cluster.runJson("status").path("format_version").asInt(0));
     cluster.runJson("topic create " + name);
     cluster.startCommand("append " + name).writeInput("deleted\n").assertExitCode(0);
     cluster.runJson("topic delete --yes " + name);
