@@ -18,10 +18,11 @@ def select_previous_release(cluster, node_ids, format_version=3):
         node.launcher_command = ["env", "--unset=FLOTILLA_BUILD", launcher]
 
 
-def run_previous_command(cluster, command_line):
-    """Runs a command that must succeed with the command line of release 0.3."""
+def run_previous_command(cluster, command_line, format_version=3):
+    """Runs a command that must succeed with the launcher of the release of format_version."""
     admin_flag = "--admin=" + ",".join(cluster.list_addresses("admin"))
-    run_command("env", "--unset=FLOTILLA_BUILD", get_launcher(3), *command_line.split(), admin_flag)
+    launcher = get_launcher(format_version)
+    run_command("env", "--unset=FLOTILLA_BUILD", launcher, *command_line.split(), admin_flag)
 
 
 def restart_with_current_release(cluster, node_ids):
