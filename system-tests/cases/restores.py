@@ -12,7 +12,7 @@ from harness import wire
 from harness.backups import finish_command, replace_cluster, restore_backup, start_paused_backup
 from harness.file_systems import copy_directory
 from harness.librdkafka import RecordingProducer
-from harness.promise import check_equal, check_promise, mark_ci, mark_slow
+from harness.promise import check_equal, check_promise, mark_ci, mark_expected_failure, mark_slow
 from harness.support import check_condition, poll_until, wait_until
 
 NODE_IDS = [1, 2, 3]
@@ -309,6 +309,12 @@ def test_history_in_no_backup(cluster):
     replace_cluster(cluster, 6, 2)
     restore_backup(cluster)
     check_equal(producer.find_violations(15), [])
+
+
+@mark_slow
+@mark_expected_failure
+def test_history_in_no_directory_copy(cluster):
+    check_recovery(cluster, restore_backups_around_move(cluster, awaits_checkpoint=True), 1, 2)
 
 
 @mark_slow

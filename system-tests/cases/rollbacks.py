@@ -232,6 +232,36 @@ def test_two_owners_after_restart(cluster):
 
 
 @mark_slow
+def test_export_of_confirmed_second_owner(cluster):
+    """The catalog and group 1 lose a move, and an operator confirms their restored disks."""
+    partition = move_after_backups(cluster)
+    at_destination = wire.append_values(cluster, partition, [b"destination"], node_ids=[4, 5, 6])
+    check_condition(at_destination, "Group 2 acknowledges no append")
+    cluster.cut_links(CATALOG_IDS)
+    # Otherwise the markers in /dev/shm prove the rollback, and the confirmation is refused.
+    for node in map(cluster.get_node, CATALOG_IDS):
+        node.change_boot_id()
+    restore_nodes(cluster, CATALOG_IDS, "state")
+    cluster.run_command("node confirm-disk 1 2 3 --yes", node_ids=[1])
+    value = b"append-of-second-owner"
+    at_source = wire.append_values(cluster, partition, [value], 20, CATALOG_IDS)
+    check_condition(at_source or cluster.is_control, "Group 1 acknowledges no append")
+    network.set_rules([])
+    time.sleep(SETTLE_SECONDS)
+    recover_stopped_groups(cluster)
+
+    def count_exports():
+        nodes = map(cluster.get_node, CATALOG_IDS)
+        return sum(node.count_stored_values(value, "diverged/**/*.*") for node in nodes)
+
+    is_exported = cluster.is_control or bool(poll_until(count_exports, 60))
+    check_equal(
+        (is_exported, wire.read_values(cluster, partition)),
+        (True, {0: b"first", 1: b"destination"}),
+    )
+
+
+@mark_slow
 def test_divergence_before_recorded_commit(cluster):
     """Node 2 loses an append, and node 1 is killed before it has recorded that commit.
 

@@ -4,7 +4,7 @@ import struct
 import time
 
 from harness import network, wire
-from harness.promise import check_promise, mark_slow
+from harness.promise import check_promise, mark_expected_failure, mark_slow
 from harness.support import check_condition, start_thread
 
 PARTITION_COUNT = 1000
@@ -36,12 +36,11 @@ def test_commits_of_unreachable_consumers(cluster):
     check_promise(is_stored and seconds < 10, "a commit within 10 s", f"{is_stored=} {seconds=}")
 
 
-@mark_slow
-def test_large_fetch_beside_stalled_readers(cluster):
+def check_large_fetch(cluster, stalled_client_id):
     """20 readers stop reading their sockets, while another fetches 100 KB at a time."""
 
     def stall_readers():
-        connections = [wire.KafkaConnection(leader, client_id="stalled") for _ in range(20)]
+        connections = [wire.KafkaConnection(leader, client_id=stalled_client_id) for _ in range(20)]
         for connection in connections:
             for _ in range(100):
                 connection.send_request(wire.FETCH, 4, wire.encode_fetch("backlog", [0], 0, 0))
@@ -58,13 +57,24 @@ def test_large_fetch_beside_stalled_readers(cluster):
     cluster.append_megabytes("backlog", 5)
     wire.append_values(cluster, 0, wire.create_values("large", 1, 100_000))
     leader = cluster.get_leader()
-    reader = wire.KafkaConnection(leader, 30)
+    reader = wire.KafkaConnection(leader, 30, client_id="reader")
     measure_fetch()
     for connection in [] if cluster.is_control else stall_readers():
         cluster.before_kill.enter_context(connection)
     time.sleep(0.5)
     max_seconds = max(measure_fetch() for _ in range(20))
     check_promise(max_seconds < 1, "each Fetch returns within 1 s", f"{max_seconds=}")
+
+
+@mark_slow
+def test_large_fetch_beside_stalled_readers(cluster):
+    check_large_fetch(cluster, stalled_client_id="stalled")
+
+
+@mark_slow
+@mark_expected_failure
+def test_large_fetch_with_client_id_of_stalled_readers(cluster):
+    check_large_fetch(cluster, stalled_client_id="reader")
 
 
 def measure_local_lookups(cluster, request_count):

@@ -40,4 +40,4 @@ and the offsets are then reported as unknown. The fields need format version 3.
 
 `LostOffsetsScenarioTest.keepsHistoryWhoseReleaseIsOnlyInLogOfBackup` and the case `restores.destination_backup_before_move` failed before the fix.
 `namesHistoryThatNoBackupHas`, `namesMovedHistoryOfLostHolder` and the case `restores.names_of_lost_offsets` check the names.
-`restores.history_in_no_backup` is an expected failure.
+`restores.history_in_no_directory_copy` and `damaged_survivors.dry_run_with_damaged_block` are expected failures.

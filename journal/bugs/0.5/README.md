@@ -84,7 +84,7 @@
 - [A second kafka-python process fails the records of the first (open)](shared-client-ids.md)
 - [A Java producer that split its batches timed out](slow-splits-of-java-batches.md)
 - [A static member was fenced after an outage](static-member-fenced-after-outage.md)
-- [The status page misreports (open)](status-page.md)
+- [The status page misreported (partly open)](status-page.md)
 - [Kafka Streams stayed blocked after a delivery timeout](streams-after-delivery-timeout.md)
 - [The retry of a deleted batch timed out, so Kafka Streams counted twice (partly open)](retry-of-deleted-batch.md)
 - [A producer without batches in its partition failed](resumed-producers.md)
@@ -122,3 +122,4 @@
 - [The lag metric was too low or absent with many groups or topics](lag-metric-beyond-row-limit.md)
 - [Leads after the speed work (not examined)](leads-after-the-speed-work.md)
 - [A test of the Fetch size presumed a fast poll](fetch-size-test-and-real-clock.md)
+- [Small finds in release 0.4 that nobody has examined (open)](unexamined-finds.md)
