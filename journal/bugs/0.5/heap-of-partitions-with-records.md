@@ -19,8 +19,18 @@ A model that tested this found that the fullest node could still not be replaced
 | Count 6 KiB | Chosen. At the limit, with a record in each partition, no node needed a full collection, also in a restart. |
 
 **Still open.** With partitions, pairs of producer and partition, and consumer groups all at 85% of their limits, the nodes serve, with about 150 MiB live. But when the killed leader returned,
-another node exited, and one did in the next restart of all (1 of 1 runs). Before the fix, two nodes exited while the pairs were added. A catch-up and the load of the coordinators add copies that no budget counts,
-which is inferred and was not measured.
+another node exited, and one did in each restart of all (2 of 2 runs). Before the fix, two nodes exited while the pairs were added. Three heap dumps of the second run had 225 to 250 MB reachable, of 268:
+
+| Part | MB |
+| --- | --- |
+| Committed offsets, with the coordinators partly or wholly loaded | 41 to 66 |
+| Producer tables | 34 to 38 |
+| Commands in memory | 19 to 46 |
+| The manifest's snapshot, blobs for the catch-up, and in one dump a buffer of 16 MB on a stack | 13 to 29 |
+| About 25 structures per partition, of at most 6.3 MB each, and the JVM's own objects | The rest, about 100 |
+
+So nothing leaks, and no single copy is at fault: the three budgets and the fixed buffers add up to more than this heap. Halving the limit of the groups would free at most 33 MB, and the third node exited at 225 MB with its groups
+still loading, so that was not built. A fix needs one budget for all three, or fixed buffers that shrink with the heap.
 
 **Cost.** A heap holds a third as many partitions of its own groups: 43,000 at 256 MiB, and 174,000 at 1 GiB. A cluster above that keeps running, and is refused new partitions until it has larger heaps or more nodes.
 It is as exposed to the exit as before.
