@@ -72,7 +72,8 @@ public record ClientLimits(
             selectLimit(maxDecompressedBytes, api.maxDecompressedBatchBytes()),
             api.maxFetchBytes(),
             api.maxSessionPartitionCount(),
-            api.sequenceGapTimeout()));
+            api.sequenceGapTimeout()),
+        defaults.topicRefreshTimeout());
   }
 
   private static int selectLimit(@Nullable Long value, int defaultValue) {

@@ -8,6 +8,7 @@ import io.flotilla.common.quota.ClientRanking;
 import io.flotilla.common.quota.ClientUsage;
 import io.flotilla.kafka.api.Backend;
 import io.flotilla.kafka.api.ForwardingStatus;
+import io.flotilla.kafka.api.TopicResolver;
 import io.flotilla.kafka.batch.BackgroundRecordParser;
 import io.flotilla.kafka.dispatch.ApiHandlers;
 import io.flotilla.kafka.network.BurstPacer;
@@ -135,9 +136,11 @@ public final class KafkaServer implements AutoCloseable {
             validationExecutor, nodeThread, options.apiLimits().maxDecompressedBatchBytes());
     nodeThread.execute(() -> logService.serveForwardedRequests(recordParser));
     nodeThread.execute(() -> logService.setDrainListener(backend.forwardingStatus()));
+    var topicResolver =
+        new TopicResolver(backend, eventLoops.next(), options.topicRefreshTimeout());
     var handlers =
         new ApiHandlers(
-            backend, options.apiLimits(), eventLoops.next(), validationExecutor, recordParser);
+            backend, options.apiLimits(), topicResolver, validationExecutor, recordParser);
     var sharedBudgets = SharedBudgets.createBudgets(options.connectionLimits());
     var quotaTable = new QuotaTable(backend::listQuotas);
     BiFunction<EventExecutor, Integer, ConnectionGroup> groupFactory =

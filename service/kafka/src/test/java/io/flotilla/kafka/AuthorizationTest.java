@@ -309,16 +309,16 @@ class AuthorizationTest {
     var options = new ClientLimits(4L, 2L, null, null, null).applyTo(TestServers.DEFAULT_OPTIONS);
     setGrants(List.of(createGrant(TOPIC, Permission.READ)));
     try (KafkaServer server = servers.startServer(1, 0, options);
+        var silent = new RawClient(server.getLocalAddress().getPort());
         RawClient user = connectClient(server.getLocalAddress().getPort(), true)) {
       int port = server.getLocalAddress().getPort();
+      // Connections are accepted in order, so the grace period has begun after this response.
       assertThat(listTopics(user)).contains(TOPIC);
-      try (var silent = new RawClient(port)) {
-        Thread.sleep(2000);
-        try (RawClient newClient = connectClient(port, true)) {
-          assertThat(listTopics(newClient)).contains(TOPIC);
-        }
-        var _ = silent.readUntilClosed();
+      Thread.sleep(2000);
+      try (RawClient newClient = connectClient(port, true)) {
+        assertThat(listTopics(newClient)).contains(TOPIC);
       }
+      var _ = silent.readUntilClosed();
       assertThat(listTopics(user)).contains(TOPIC);
     }
   }

@@ -22,6 +22,7 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,22 +36,37 @@ class BackpressureTest {
   private static final int MAX_PENDING_BYTES = MIB;
   private static final int BUDGET_BYTES = 2 * MIB;
 
-  @AutoClose
-  private final TestServers servers =
-      new TestServers(
-          new ConnectionLimits(
-              MAX_CONNECTION_COUNT,
-              /* maxConnectionCountPerAddress= */ MAX_CONNECTION_COUNT,
-              /* maxRequestBytes= */ 4 * MIB,
-              MAX_PENDING_REQUEST_COUNT,
-              MAX_PENDING_BYTES,
-              BUDGET_BYTES,
-              /* minAppendWindowBytes= */ BUDGET_BYTES,
-              /* stallTimeout= */ Duration.ofSeconds(1)),
-          TestServers.DEFAULT_OPTIONS.apiLimits());
+  /** Exceeds a pause of the test's process, which the server would take for a stalled client. */
+  private static final Duration SHORT_STALL_TIMEOUT = Duration.ofSeconds(4);
 
-  private final InMemoryCluster cluster = servers.cluster;
-  private final Topic topic = cluster.createTopic("auth", 2);
+  @AutoClose private TestServers servers;
+  private InMemoryCluster cluster;
+  private Topic topic;
+
+  @BeforeEach
+  void startServers() throws IOException {
+    restartServers(/* stallTimeout= */ Duration.ofHours(1));
+  }
+
+  private void restartServers(Duration stallTimeout) throws IOException {
+    if (servers != null) {
+      servers.close();
+    }
+    servers =
+        new TestServers(
+            new ConnectionLimits(
+                MAX_CONNECTION_COUNT,
+                /* maxConnectionCountPerAddress= */ MAX_CONNECTION_COUNT,
+                /* maxRequestBytes= */ 4 * MIB,
+                MAX_PENDING_REQUEST_COUNT,
+                MAX_PENDING_BYTES,
+                BUDGET_BYTES,
+                /* minAppendWindowBytes= */ BUDGET_BYTES,
+                stallTimeout),
+            TestServers.DEFAULT_OPTIONS.apiLimits());
+    cluster = servers.cluster;
+    topic = cluster.createTopic("auth", 2);
+  }
 
   @ParameterizedTest(name = "clientCount={0} valueBytes={2} clientIdCount={5}")
   @CsvSource({
@@ -107,6 +123,7 @@ class BackpressureTest {
 
   @Test
   void clientsThatExhaustTheResponseBudgetAreDisconnected() throws IOException {
+    restartServers(SHORT_STALL_TIMEOUT);
     RawClient otherClient = servers.connectClient();
     otherClient.appendBatch("auth", 0, createBatch(MIB - 100));
     FetchRequestData fetch = TestRequests.createFetch(topic, 0, 0);
@@ -116,6 +133,7 @@ class BackpressureTest {
 
     // A write fails once the server has closed the connection.
     await()
+        .atMost(SHORT_STALL_TIMEOUT.multipliedBy(10))
         .until(
             () -> {
               assertThat(otherClient.appendBatch("auth", 1, createBatch(10)).errorCode()).isZero();
@@ -127,41 +145,30 @@ class BackpressureTest {
 
   @Test
   void tailReaderDoesNotWaitForTheResponseBudget() throws IOException {
-    var limits =
-        new ConnectionLimits(
-            MAX_CONNECTION_COUNT,
-            MAX_CONNECTION_COUNT,
-            4 * MIB,
-            MAX_PENDING_REQUEST_COUNT,
-            MAX_PENDING_BYTES,
-            BUDGET_BYTES,
-            /* minAppendWindowBytes= */ BUDGET_BYTES,
-            /* stallTimeout= */ Duration.ofHours(1));
-    try (var stalledServers = new TestServers(limits, TestServers.DEFAULT_OPTIONS.apiLimits())) {
-      Topic backlog = stalledServers.cluster.createTopic("backlog", 2);
-      RawClient tailReader = stalledServers.connectClient();
-      tailReader.appendBatch("backlog", 0, createBatch(MIB - 100));
-      tailReader.appendBatch("backlog", 1, createBatch(10));
-      FetchRequestData tailFetch = TestRequests.createFetch(backlog, 0, 1);
-      FetchResponseData expected = tailReader.call(tailFetch, 16, FetchResponseData.class);
-      for (int clientIndex = 0; clientIndex < 8; clientIndex++) {
-        RawClient stalledReader = stalledServers.connectClient();
-        for (int i = 0; i < 20; i++) {
-          stalledReader.sendRequest(TestRequests.createFetch(backlog, 0, 0), 16);
-        }
+    Topic backlog = cluster.createTopic("backlog", 2);
+    RawClient tailReader = servers.connectClient();
+    tailReader.appendBatch("backlog", 0, createBatch(MIB - 100));
+    tailReader.appendBatch("backlog", 1, createBatch(10));
+    FetchRequestData tailFetch = TestRequests.createFetch(backlog, 0, 1);
+    FetchResponseData expected = tailReader.call(tailFetch, 16, FetchResponseData.class);
+    for (int clientIndex = 0; clientIndex < 8; clientIndex++) {
+      RawClient stalledReader = servers.connectClient();
+      for (int i = 0; i < 20; i++) {
+        stalledReader.sendRequest(TestRequests.createFetch(backlog, 0, 0), 16);
       }
-      var previousCount = new AtomicInteger();
-      AtomicInteger readerCount = stalledServers.cluster.openedReaderCount;
-      await()
-          .during(Duration.ofMillis(500))
-          .until(() -> previousCount.getAndSet(readerCount.get()) == readerCount.get());
-
-      assertThat(tailReader.call(tailFetch, 16, FetchResponseData.class)).isEqualTo(expected);
     }
+    var previousCount = new AtomicInteger();
+    AtomicInteger readerCount = cluster.openedReaderCount;
+    await()
+        .during(Duration.ofMillis(500))
+        .until(() -> previousCount.getAndSet(readerCount.get()) == readerCount.get());
+
+    assertThat(tailReader.call(tailFetch, 16, FetchResponseData.class)).isEqualTo(expected);
   }
 
   @Test
   void incompleteRequestIsDisconnectedWhenItExhaustsTheBudget() throws IOException {
+    restartServers(SHORT_STALL_TIMEOUT);
     RawClient stalledClient = servers.connectClient();
     stalledClient.sendBytes(ByteBuffer.allocate(100_000).putInt(3 * MIB).array());
     RawClient otherClient = servers.connectClient();
@@ -172,12 +179,13 @@ class BackpressureTest {
 
   @Test
   void slowSenderThatExhaustsTheBudgetIsKeptWhileItProgresses() throws Exception {
+    restartServers(SHORT_STALL_TIMEOUT);
     RawClient client = servers.connectClient();
     byte[] request = client.prepareRequest(createProduce("auth", 0, createBatch(3 * MIB)), 11);
     for (int start = 0; start < request.length; start += 100_000) {
       client.sendBytes(
           Arrays.copyOfRange(request, start, Math.min(request.length, start + 100_000)));
-      Thread.sleep(50);
+      Thread.sleep(SHORT_STALL_TIMEOUT.dividedBy(20));
     }
     assertThat(client.receiveAppendResult().errorCode()).isEqualTo(Errors.MESSAGE_TOO_LARGE.code());
   }
@@ -229,6 +237,8 @@ class BackpressureTest {
     }
     RawClient idleClient = servers.connectClient();
     await().until(() -> cluster.getHeldAppendCount() == producers.size());
+    // Connections are accepted in order, so the idle time has begun after this refusal.
+    assertThat(servers.connectClient().readUntilClosed()).isZero();
     Thread.sleep(Duration.ofSeconds(6));
 
     assertThat(servers.connectClient().readUntilClosed()).isZero();

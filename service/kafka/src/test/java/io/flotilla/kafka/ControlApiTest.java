@@ -5,6 +5,7 @@ import static io.flotilla.kafka.TestRequests.createMetadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.awaitility.Awaitility.await;
 
 import io.flotilla.common.log.Connectivity;
 import io.flotilla.common.log.LogError;
@@ -342,18 +343,21 @@ class ControlApiTest {
 
   @Test
   void requestsShareOneRefreshAndDoNotWaitForASilentCatalog() throws IOException {
-    cluster.catalogSilent = true;
-    List<RawClient> clients = new ArrayList<>();
-    for (int i = 0; i < 20; i++) {
-      clients.add(servers.connectClient());
-      clients.getLast().sendRequest(createMetadata("absent-" + i), 12);
+    try (var silentServers = TestServers.startWithSilentCatalog()) {
+      List<RawClient> clients = new ArrayList<>();
+      for (int i = 0; i < 20; i++) {
+        clients.add(silentServers.connectClient());
+        clients.getLast().sendRequest(createMetadata("absent-" + i), 12);
+      }
+      for (RawClient waitingClient : clients) {
+        assertThat(waitingClient.receiveResponse(MetadataResponseData.class).topics())
+            .extracting(MetadataResponseTopic::errorCode)
+            .containsExactly(Errors.LEADER_NOT_AVAILABLE.code());
+      }
+      // The timeout can expire before the node thread has started the refresh.
+      await().until(() -> silentServers.cluster.refreshCount.get() > 0);
+      assertThat(silentServers.cluster.refreshCount).hasValue(1);
     }
-    for (RawClient waitingClient : clients) {
-      assertThat(waitingClient.receiveResponse(MetadataResponseData.class).topics())
-          .extracting(MetadataResponseTopic::errorCode)
-          .containsExactly(Errors.LEADER_NOT_AVAILABLE.code());
-    }
-    assertThat(cluster.refreshCount).hasValue(1);
   }
 
   @ParameterizedTest

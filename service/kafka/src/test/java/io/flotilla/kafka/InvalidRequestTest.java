@@ -27,7 +27,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Invalid input ends at most its own connection, while another client keeps appending. */
 @Timeout(60)
 class InvalidRequestTest {
-  @AutoClose private final TestServers servers = new TestServers();
+  /** Requests for unknown topics are answered without a pause between refreshes. */
+  @AutoClose private final TestServers servers = TestServers.startWithSilentCatalog();
+
   private final Topic topic = servers.cluster.createTopic("auth", 1);
   private RawClient otherClient;
   private long nextOffset;
@@ -99,8 +101,6 @@ class InvalidRequestTest {
     }
     requests.add(RawClient.encodeRequest(TestRequests.createListOffsets("auth", -1), 7, 0));
     requests.add(RawClient.encodeRequest(createTopics, 7, 0));
-    // Requests for unknown topics are then answered without a pause between refreshes.
-    servers.cluster.catalogSilent = true;
     var random = new Random(1);
     int answeredCount = 0;
     for (int i = 0; i < 2000; i++) {

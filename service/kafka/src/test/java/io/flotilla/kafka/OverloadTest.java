@@ -75,14 +75,17 @@ class OverloadTest {
 
   @Test
   void requestNearItsTimeoutYieldsToLaterOnes() throws IOException {
-    List<RawClient> flood = startFlood(400);
+    List<RawClient> flood = sendFlood(400);
     int refusedCount = 0;
     for (RawClient client : flood) {
       short errorCode = client.receiveAppendResult().errorCode();
       refusedCount += errorCode == Errors.NOT_ENOUGH_REPLICAS.code() ? 1 : 0;
     }
     assertThat(refusedCount).isPositive();
-    assertThat(cluster.getHeldAppendCount()).isEqualTo(FLOOD_COUNT - refusedCount);
+    // The timeout of a request can expire before the node thread has got its append.
+    int expectedHeldCount = FLOOD_COUNT - refusedCount;
+    await().until(() -> cluster.getHeldAppendCount() >= expectedHeldCount);
+    assertThat(cluster.getHeldAppendCount()).isEqualTo(expectedHeldCount);
     cluster.releaseAppends();
     assertThat(flood.getLast().appendBatch("auth", 1, createBatch(10)).errorCode()).isZero();
   }
@@ -122,6 +125,12 @@ class OverloadTest {
   }
 
   private List<RawClient> startFlood(int timeoutMillis) throws IOException {
+    List<RawClient> clients = sendFlood(timeoutMillis);
+    waitForHeldAppends(1);
+    return clients;
+  }
+
+  private List<RawClient> sendFlood(int timeoutMillis) throws IOException {
     cluster.holdAppends = true;
     var produce = createProduce("auth", 0, createBatch(300_000)).setTimeoutMs(timeoutMillis);
     List<RawClient> clients = new ArrayList<>();
@@ -133,7 +142,6 @@ class OverloadTest {
       client.sendInBackground(Arrays.copyOfRange(request, 20_000, request.length));
       clients.add(client);
     }
-    waitForHeldAppends(1);
     return clients;
   }
 }

@@ -11,6 +11,7 @@ import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.Topic;
 import io.flotilla.kafka.api.ApiLimits;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -184,6 +185,7 @@ class ProduceTest {
   @Test
   void stoppingNodeAnswersRequestsThatKafkajsHasQueued() throws IOException {
     RawClient client = servers.connectClient();
+    long answeredSendNanos = System.nanoTime();
     client.call(
         createProduce("auth", 0, TestBatches.createBatchWithEpoch(1, 0)),
         7,
@@ -192,8 +194,18 @@ class ProduceTest {
 
     long startNanos = System.nanoTime();
     while (System.nanoTime() - startNanos < 1_000_000_000L) {
+      long sendNanos = System.nanoTime();
       client.sendRequest(createProduce("auth", 0, TestBatches.createBatchWithEpoch(1, 0)), 7);
-      assertThat(getError(client.receiveAppendResult())).isEqualTo(Errors.NONE);
+      try {
+        assertThat(getError(client.receiveAppendResult())).isEqualTo(Errors.NONE);
+      } catch (EOFException _) {
+        // A paused client counts as idle.
+        assertThat(Duration.ofNanos(System.nanoTime() - answeredSendNanos))
+            .as("the time since the last answered request")
+            .isGreaterThanOrEqualTo(Duration.ofMillis(500));
+        break;
+      }
+      answeredSendNanos = sendNanos;
     }
 
     assertThat(client.readUntilClosed()).isZero();

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,8 +21,15 @@ import java.util.function.Supplier;
 
 /** Kafka servers for the nodes 1 and 2 of an {@link InMemoryCluster}, on ephemeral ports. */
 final class TestServers implements AutoCloseable {
-  static final KafkaServerOptions DEFAULT_OPTIONS =
+  private static final KafkaServerOptions PRODUCTION_OPTIONS =
       KafkaServerOptions.createDefault(/* maxHeapBytes= */ 256 << 20, /* processorCount= */ 2);
+
+  /** Its topicRefreshTimeout never expires, so a paused thread changes no error code. */
+  static final KafkaServerOptions DEFAULT_OPTIONS =
+      createOptions(
+          PRODUCTION_OPTIONS.connectionLimits(),
+          PRODUCTION_OPTIONS.apiLimits(),
+          /* topicRefreshTimeout= */ Duration.ofHours(1));
 
   final InMemoryCluster cluster = new InMemoryCluster();
   private final NodeTls tls;
@@ -37,8 +45,11 @@ final class TestServers implements AutoCloseable {
   }
 
   TestServers(ConnectionLimits connectionLimits, ApiLimits apiLimits, NodeTls tls) {
+    this(createOptions(connectionLimits, apiLimits, DEFAULT_OPTIONS.topicRefreshTimeout()), tls);
+  }
+
+  private TestServers(KafkaServerOptions options, NodeTls tls) {
     this.tls = tls;
-    var options = new KafkaServerOptions(1, 1, 1, connectionLimits, apiLimits);
     for (int nodeId = 1; nodeId <= 2; nodeId++) {
       try {
         servers.add(startServer(nodeId, 0, options));
@@ -47,6 +58,24 @@ final class TestServers implements AutoCloseable {
       }
       cluster.addBroker(new Broker(nodeId, "127.0.0.1", getPort(nodeId), "zone-" + nodeId));
     }
+  }
+
+  /** The catalog answers no refresh, so requests wait for the production topicRefreshTimeout. */
+  static TestServers startWithSilentCatalog() {
+    var servers =
+        new TestServers(
+            createOptions(
+                PRODUCTION_OPTIONS.connectionLimits(),
+                PRODUCTION_OPTIONS.apiLimits(),
+                PRODUCTION_OPTIONS.topicRefreshTimeout()),
+            /* tls= */ null);
+    servers.cluster.catalogSilent = true;
+    return servers;
+  }
+
+  private static KafkaServerOptions createOptions(
+      ConnectionLimits connectionLimits, ApiLimits apiLimits, Duration topicRefreshTimeout) {
+    return new KafkaServerOptions(1, 1, 1, connectionLimits, apiLimits, topicRefreshTimeout);
   }
 
   KafkaServer startServer(int nodeId, int port, KafkaServerOptions options) throws IOException {

@@ -59,10 +59,9 @@ class ClientRequestFuzzTest {
   static void startServers() throws IOException {
     ERRORS.start();
     ((Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME)).addAppender(ERRORS);
-    servers = new TestServers();
+    servers = TestServers.startWithSilentCatalog();
     topic = servers.cluster.createTopic("auth", 2);
     servers.cluster.validatingOnly = true;
-    servers.cluster.catalogSilent = true;
     otherClient = servers.connectClient();
   }
 

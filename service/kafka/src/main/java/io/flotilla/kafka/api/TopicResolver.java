@@ -1,6 +1,7 @@
 package io.flotilla.kafka.api;
 
 import io.flotilla.kafka.network.Connection;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -16,11 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class TopicResolver {
   private static final long MIN_REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** Short, because the later requests of a connection wait too and do not need the catalog. */
-  private static final long WAIT_TIMEOUT_MILLIS = 250;
-
   private final Backend backend;
   private final ScheduledExecutorService timer;
+  private final Duration refreshTimeout;
 
   /**
    * The result of the refresh that has not started yet. If it times out behind a slow refresh, it
@@ -31,9 +30,10 @@ public final class TopicResolver {
   private boolean refreshRunning;
   private long lastStartNanos = System.nanoTime() - MIN_REFRESH_INTERVAL_NANOS;
 
-  public TopicResolver(Backend backend, ScheduledExecutorService timer) {
+  public TopicResolver(Backend backend, ScheduledExecutorService timer, Duration refreshTimeout) {
     this.backend = backend;
     this.timer = timer;
+    this.refreshTimeout = refreshTimeout;
   }
 
   /**
@@ -66,7 +66,7 @@ public final class TopicResolver {
     if (nextRefresh == null) {
       nextRefresh =
           new CompletableFuture<Boolean>()
-              .completeOnTimeout(false, WAIT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+              .completeOnTimeout(false, refreshTimeout.toMillis(), TimeUnit.MILLISECONDS);
       if (!refreshRunning) {
         scheduleRefresh();
       }

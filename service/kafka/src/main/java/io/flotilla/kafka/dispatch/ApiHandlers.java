@@ -44,7 +44,6 @@ import io.flotilla.kafka.protocol.Api;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 
 /** Creates the handlers of each event loop, and holds what all event loops share. */
@@ -60,12 +59,12 @@ public final class ApiHandlers {
   public ApiHandlers(
       Backend backend,
       ApiLimits limits,
-      ScheduledExecutorService timer,
+      TopicResolver topicResolver,
       Executor validationExecutor,
       RecordParser recordParser) {
     this.backend = backend;
     this.limits = limits;
-    this.topicResolver = new TopicResolver(backend, timer);
+    this.topicResolver = topicResolver;
     this.validationExecutor = validationExecutor;
     this.recordParser = recordParser;
     this.waitingPartitionPermits = new Semaphore(limits.maxSessionPartitionCount());

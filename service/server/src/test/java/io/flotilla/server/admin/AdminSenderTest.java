@@ -17,6 +17,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,6 +36,11 @@ class AdminSenderTest {
   private final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
   private final Semaphore eventLoopPermits = new Semaphore(0);
   private AdminServer server;
+
+  @BeforeAll
+  static void loadAdminClasses() throws IOException {
+    AdminWarmUp.loadClasses();
+  }
 
   @BeforeEach
   void startServer() throws IOException {

@@ -268,6 +268,9 @@ class AdminServerTest {
   void silentConnectionsGiveWayToRequests() throws Exception {
     List<Socket> sockets = new ArrayList<>();
     try {
+      sockets.add(new Socket(InetAddress.getLoopbackAddress(), server.getPort()));
+      // Connections are accepted in order, so the grace period has begun after this response.
+      assertThat(sendRequest("GET", "/health/live", "")).startsWith("HTTP/1.1 200");
       while (sockets.size() < 256) {
         sockets.add(new Socket(InetAddress.getLoopbackAddress(), server.getPort()));
       }

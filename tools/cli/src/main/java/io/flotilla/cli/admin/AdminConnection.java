@@ -39,6 +39,7 @@ public final class AdminConnection {
   private static final long FIRST_LIVENESS_CHECK_MILLIS = 400;
 
   private final AdminCredentials credentials;
+  private final long firstLivenessCheckMillis;
 
   /** The address that answered last is first. */
   private final List<HostAndPort> addresses;
@@ -52,6 +53,12 @@ public final class AdminConnection {
   private RetryTimer retryTimer = new RetryTimer();
 
   public AdminConnection(Collection<HostAndPort> addresses, Credentials credentials) {
+    this(addresses, credentials, FIRST_LIVENESS_CHECK_MILLIS);
+  }
+
+  AdminConnection(
+      Collection<HostAndPort> addresses, Credentials credentials, long firstLivenessCheckMillis) {
+    this.firstLivenessCheckMillis = firstLivenessCheckMillis;
     this.credentials = new AdminCredentials(credentials);
     this.addresses = new ArrayList<>(addresses);
   }
@@ -252,8 +259,7 @@ public final class AdminConnection {
     probeOrder.addFirst(address);
     while (true) {
       try {
-        return reply.get(
-            FIRST_LIVENESS_CHECK_MILLIS << abandonedAttemptCount, TimeUnit.MILLISECONDS);
+        return reply.get(firstLivenessCheckMillis << abandonedAttemptCount, TimeUnit.MILLISECONDS);
       } catch (ExecutionException e) {
         throw new IOException(e.getMessage(), e);
       } catch (TimeoutException e) {

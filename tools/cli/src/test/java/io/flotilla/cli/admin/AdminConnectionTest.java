@@ -14,6 +14,7 @@ import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.console.Progress;
 import io.flotilla.client.Credentials;
 import io.flotilla.common.log.RequestSender;
+import io.flotilla.server.admin.AdminCall;
 import io.flotilla.server.admin.AdminServer;
 import io.flotilla.server.transport.HostAndPort;
 import java.io.IOException;
@@ -32,6 +33,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,10 +43,38 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AdminConnectionTest {
   private static final Submitted SUBMITTED = new Submitted(7);
 
+  /** Two headers that date a request back are rounded to milliseconds. */
+  private static final long ROUNDING_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** The node has read {@code queuedNanos} between {@code startNanos} and {@code endNanos}. */
+  private record Arrival(long startNanos, long queuedNanos, long endNanos) {
+    void assertNotDatedBefore(long boundNanos) {
+      assertThat(queuedNanos).isLessThanOrEqualTo(endNanos - boundNanos + ROUNDING_NANOS);
+    }
+
+    void assertNotDatedAfter(long boundNanos) {
+      assertThat(queuedNanos).isGreaterThanOrEqualTo(startNanos - boundNanos - ROUNDING_NANOS);
+    }
+  }
+
   private final List<AutoCloseable> resources = new ArrayList<>();
   private final List<AdminRequest> receivedRequests = new CopyOnWriteArrayList<>();
-  private final List<Boolean> backdatedFlags = new CopyOnWriteArrayList<>();
+  private final List<Arrival> arrivals = new CopyOnWriteArrayList<>();
   private volatile boolean checksSender;
+
+  /** Loading Jackson can block a node's event loop for longer than the timeout of a probe. */
+  @BeforeEach
+  void loadAdminClasses() throws IOException {
+    var request = new AdminRequest.SubmitOperation("r", new OperationSpec.Rebalance(), false);
+    var _ =
+        AdminHttp.sendCall(
+            startNode(() -> SUBMITTED),
+            AdminCall.encodeRequest(request),
+            AdminCredentials.NONE,
+            Duration.ofSeconds(30));
+    receivedRequests.clear();
+    arrivals.clear();
+  }
 
   @AfterEach
   void closeResources() throws Exception {
@@ -161,6 +191,7 @@ class AdminConnectionTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void datesRetryBackOnlyToAttemptThatCanHaveTakenEffect(boolean isAttempted) throws Exception {
+    long startNanos = System.nanoTime();
     HostAndPort address =
         startNode(
             () ->
@@ -173,7 +204,14 @@ class AdminConnectionTest {
         new AdminConnection(List.of(address), Credentials.NONE)
             .execute(new AdminRequest.ReinstateNodes(List.of(1)), Submitted.class);
 
-    assertThat(backdatedFlags).containsExactly(false, isAttempted);
+    assertThat(arrivals).hasSize(2);
+    arrivals.getFirst().assertNotDatedBefore(startNanos);
+    if (isAttempted) {
+      long presumedWaitNanos = TimeUnit.MILLISECONDS.toNanos(1500);
+      arrivals.getLast().assertNotDatedAfter(arrivals.getFirst().startNanos() - presumedWaitNanos);
+    } else {
+      arrivals.getLast().assertNotDatedBefore(startNanos);
+    }
   }
 
   @Test
@@ -187,9 +225,15 @@ class AdminConnectionTest {
   @Test
   void doesNotRetryRefusal() throws Exception {
     Supplier<AdminResponse> refusal = () -> new Failure(FailureKind.REFUSED, "too few hosts");
-    HostAndPort[] addresses = {startNode(refusal), startNode(refusal)};
+    // A liveness check would send the request to the other node if the first one is paused.
+    var admin =
+        new AdminConnection(
+            List.of(startNode(refusal), startNode(refusal)),
+            Credentials.NONE,
+            /* firstLivenessCheckMillis= */ TimeUnit.HOURS.toMillis(1));
 
-    assertThatThrownBy(() -> submitOperation(addresses)).hasMessage("too few hosts");
+    assertThatThrownBy(() -> Operations.submitOperation(admin, new OperationSpec.Rebalance()))
+        .hasMessage("too few hosts");
     assertThat(receivedRequests).hasSize(1);
   }
 
@@ -213,7 +257,8 @@ class AdminConnectionTest {
           public void executeRequest(
               AdminRequest request, RequestSender sender, Consumer<AdminResponse> callback) {
             receivedRequests.add(request);
-            backdatedFlags.add(sender.getQueuedNanos() > 1_600_000_000L);
+            arrivals.add(
+                new Arrival(System.nanoTime(), sender.getQueuedNanos(), System.nanoTime()));
             if (checksSender) {
               sender.checkWaiting(_ -> callback.accept(responses.get()));
             } else {
