@@ -457,6 +457,10 @@ public final class GroupState {
               partition.getEndOffset(),
               partition.getLeaderEpoch(term)));
     }
+    AppendAges localAges = seal.localAgesById().get(move.partitionId());
+    if (localAges != null) {
+      partition.raiseAges(localAges);
+    }
     moveTable.undeliveredHandoffs.put(
         move,
         partition.seal(

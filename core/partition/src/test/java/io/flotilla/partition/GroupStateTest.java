@@ -21,6 +21,7 @@ import io.flotilla.storage.segment.SegmentStore;
 import io.flotilla.storage.segment.SegmentStoreOptions;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -106,7 +107,8 @@ class GroupStateTest {
     return new Seal(
         destination.groupId,
         List.of(new PreparedMove(getEpoch(epoch), baseOffset)),
-        /* recordsBounds= */ true);
+        /* recordsBounds= */ true,
+        Map.of());
   }
 
   private static Activate sealMove(Group source, Seal seal) {

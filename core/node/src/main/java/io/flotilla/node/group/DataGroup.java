@@ -284,7 +284,9 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
                 commandClient,
                 replica,
                 state,
-                activationSender),
+                activationSender,
+                ages,
+                this::getFormatVersion),
             new AdoptionDriver(
                 context.getScheduler(), context.getMessenger(), commandClient, replica, state));
     state.getPartitions().forEach(partition -> changedPartitionIds.add(partition.getPartitionId()));

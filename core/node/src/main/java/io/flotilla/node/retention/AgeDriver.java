@@ -100,7 +100,7 @@ public final class AgeDriver {
     }
   }
 
-  private AppendAges getLocalAges(OwnedPartition partition) {
+  public AppendAges getLocalAges(OwnedPartition partition) {
     return localAges.getOrDefault(partition.getOwnership(), AppendAges.EMPTY);
   }
 
@@ -120,7 +120,9 @@ public final class AgeDriver {
             long overlapMillis = ageClock.getStartMillis() - confirmedMillis;
             advanced.put(
                 partition.getOwnership(),
-                getLocalAges(partition)
+                (localAges.containsKey(partition.getOwnership())
+                        ? getLocalAges(partition)
+                        : partition.getAges().subtractOverlap(overlapMillis))
                     .advanceAges(elapsedMillis, partition, overlapMillis)
                     .mergeMarks(partition.getClosedSegments()));
           }
