@@ -2,7 +2,6 @@ package io.flotilla.partition;
 
 import io.flotilla.storage.segment.SegmentInfo;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -76,29 +75,6 @@ public record AppendAges(List<Mark> marks, boolean counting) {
       merged.add(mark);
     }
     return merged.size() == marks.size() ? this : new AppendAges(List.copyOf(merged), counting);
-  }
-
-  /** Returns the higher of the two bounds for each offset. */
-  AppendAges combineBounds(AppendAges other) {
-    List<Mark> sorted = new ArrayList<>(marks);
-    sorted.addAll(other.marks);
-    sorted.sort(Comparator.comparingLong(Mark::endOffset).thenComparingLong(Mark::ageMillis));
-    List<Mark> combined = new ArrayList<>();
-    for (Mark mark : sorted.reversed()) {
-      if (combined.isEmpty() || mark.ageMillis > combined.getLast().ageMillis) {
-        combined.add(mark);
-      }
-    }
-    return new AppendAges(List.copyOf(combined.reversed()), false);
-  }
-
-  /** For a counter whose next step begins {@code overlapMillis} before this call. */
-  public AppendAges subtractOverlap(long overlapMillis) {
-    return new AppendAges(
-        marks.stream()
-            .map(mark -> new Mark(mark.endOffset, mark.ageMillis - overlapMillis))
-            .toList(),
-        false);
   }
 
   /** For a move: the destination's next step also covers time that the source has counted. */

@@ -143,11 +143,7 @@ public sealed interface GroupCommand {
    * @param recordsBounds whether the source keeps a {@link SealedLog}
    */
   @Tag(0x0027421d)
-  record Seal(
-      int destinationGroupId,
-      List<PreparedMove> moves,
-      @Since(2) boolean recordsBounds,
-      @Since(5) Map<Integer, AppendAges> localAgesById)
+  record Seal(int destinationGroupId, List<PreparedMove> moves, @Since(2) boolean recordsBounds)
       implements GroupCommand {}
 
   /** In the source: consumes the epochs of the moves, unless they were sealed earlier. */

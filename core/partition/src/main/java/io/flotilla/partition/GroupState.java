@@ -457,10 +457,6 @@ public final class GroupState {
               partition.getEndOffset(),
               partition.getLeaderEpoch(term)));
     }
-    AppendAges localAges = seal.localAgesById().get(move.partitionId());
-    if (localAges != null) {
-      partition.raiseAges(localAges);
-    }
     moveTable.undeliveredHandoffs.put(
         move,
         partition.seal(

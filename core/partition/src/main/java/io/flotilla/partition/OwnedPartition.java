@@ -431,10 +431,6 @@ public final class OwnedPartition {
     return unvalidatedEndOffset == null ? endOffset : unvalidatedEndOffset;
   }
 
-  void raiseAges(AppendAges other) {
-    ages = getAges().combineBounds(other);
-  }
-
   void advanceAges(long elapsedMillis, long term) {
     // A step needs format version 2, so no later entry is from the earlier release.
     unvalidatedEndOffset = getUnvalidatedEndOffset();

@@ -21,7 +21,6 @@ import io.flotilla.storage.segment.SegmentStore;
 import io.flotilla.storage.segment.SegmentStoreOptions;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -107,8 +106,7 @@ class GroupStateTest {
     return new Seal(
         destination.groupId,
         List.of(new PreparedMove(getEpoch(epoch), baseOffset)),
-        /* recordsBounds= */ true,
-        Map.of());
+        /* recordsBounds= */ true);
   }
 
   private static Activate sealMove(Group source, Seal seal) {

@@ -284,9 +284,7 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
                 commandClient,
                 replica,
                 state,
-                activationSender,
-                ages,
-                this::getFormatVersion),
+                activationSender),
             new AdoptionDriver(
                 context.getScheduler(), context.getMessenger(), commandClient, replica, state));
     state.getPartitions().forEach(partition -> changedPartitionIds.add(partition.getPartitionId()));

@@ -9,8 +9,6 @@ import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.context.NodeTuning;
 import io.flotilla.node.data.GroupCommandClient;
 import io.flotilla.node.replica.Replica;
-import io.flotilla.node.retention.AgeDriver;
-import io.flotilla.partition.AppendAges;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
 import io.flotilla.partition.OwnedPartition;
@@ -23,7 +21,6 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 
 /**
  * Takes requested moves through Prepare and Seal, during one leadership of the source group. It
@@ -40,8 +37,6 @@ public final class HandoffDriver {
   private final GroupCommandClient commandClient;
   private final Replica replica;
   private final GroupState state;
-  private final AgeDriver ages;
-  private final IntSupplier formatVersion;
   private final ActivationSender activationSender;
 
   /** By destination group. A key is present exactly while one of its batches is in progress. */
@@ -57,11 +52,7 @@ public final class HandoffDriver {
       GroupCommandClient commandClient,
       Replica replica,
       GroupState state,
-      ActivationSender activationSender,
-      AgeDriver ages,
-      IntSupplier formatVersion) {
-    this.ages = ages;
-    this.formatVersion = formatVersion;
+      ActivationSender activationSender) {
     this.scheduler = scheduler;
     this.tuning = tuning;
     this.commandClient = commandClient;
@@ -142,24 +133,10 @@ public final class HandoffDriver {
           // The response follows a commit, so the destination has just shown a quorum.
           replica.propose(
               new GroupCommand.Seal(
-                      destinationGroupId,
-                      result.preparedMoves(),
-                      /* recordsBounds= */ true,
-                      collectLocalAges(result.preparedMoves()))
+                      destinationGroupId, result.preparedMoves(), /* recordsBounds= */ true)
                   .encode(),
               _ -> prepareNextBatch(destinationGroupId));
         });
-  }
-
-  private Map<Integer, AppendAges> collectLocalAges(List<GroupCommand.PreparedMove> moves) {
-    Map<Integer, AppendAges> agesById = new TreeMap<>();
-    for (GroupCommand.PreparedMove prepared : moves) {
-      OwnedPartition partition = state.findPartition(prepared.move().partitionId());
-      if (partition != null && formatVersion.getAsInt() >= 5) {
-        agesById.put(partition.getPartitionId(), ages.getLocalAges(partition));
-      }
-    }
-    return agesById;
   }
 
   private List<ProducerBase> takeBatch(SequencedSet<PartitionEpoch> queue) {

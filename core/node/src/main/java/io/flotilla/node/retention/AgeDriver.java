@@ -100,7 +100,7 @@ public final class AgeDriver {
     }
   }
 
-  public AppendAges getLocalAges(OwnedPartition partition) {
+  private AppendAges getLocalAges(OwnedPartition partition) {
     return localAges.getOrDefault(partition.getOwnership(), AppendAges.EMPTY);
   }
 
@@ -120,9 +120,7 @@ public final class AgeDriver {
             long overlapMillis = ageClock.getStartMillis() - confirmedMillis;
             advanced.put(
                 partition.getOwnership(),
-                (localAges.containsKey(partition.getOwnership())
-                        ? getLocalAges(partition)
-                        : partition.getAges().subtractOverlap(overlapMillis))
+                getLocalAges(partition)
                     .advanceAges(elapsedMillis, partition, overlapMillis)
                     .mergeMarks(partition.getClosedSegments()));
           }

@@ -91,24 +91,6 @@ class RetentionScenarioTest {
     assertThat(getStartOffsetAfter(ofSeconds(7))).isEqualTo(client.getEndOffset());
   }
 
-  @ParameterizedTest(name = "restarted={0}")
-  @ValueSource(booleans = {false, true})
-  void newAgeLimitCountsTimeBeforeMoveOrRestart(boolean restarted) {
-    appendWithTimestamp(getTrueTimeMillis());
-    cluster.runFor(ofSeconds(30));
-    if (restarted) {
-      cluster.restartAfterPowerLoss(cluster.listNodes());
-    } else {
-      cluster.submitOperation(new OperationSpec.Move(List.of(TOPIC_NAME + ":0"), 2));
-    }
-    cluster.runFor(ofSeconds(30));
-
-    setMaxAge(ofSeconds(70));
-
-    assertThat(getStartOffsetAfter(ofSeconds(8))).isZero();
-    assertThat(getStartOffsetAfter(ofSeconds(15))).isEqualTo(client.getEndOffset());
-  }
-
   @Test
   void ageSurvivesPowerLossOfAllNodes() {
     setMaxAge(ofSeconds(40));
