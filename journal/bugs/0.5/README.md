@@ -64,6 +64,7 @@
 - [One batch of 1 MB for many consumers exhausted a heap, or collapsed the leader's reads](poll-memory.md)
 - [Small segments were not limited by the heap](small-segments.md)
 - [All nodes ran out of heap below the limit of partitions (partly open)](heap-of-partitions-with-records.md)
+- [A new age limit deletes late after a move or a restart (open)](new-age-limit-after-a-move.md)
 - [The cleaner did not catch up with a small key map](cleaner-with-small-key-map.md)
 - [A recovery after a rollback omitted appends that its survivor had copied](surviving-append-in-seed-7005144.md)
 - [A group of 4,000 members never finished its rebalance](rebalance-of-a-large-group.md)

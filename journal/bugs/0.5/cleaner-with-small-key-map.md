@@ -9,6 +9,7 @@ A pass took 0.14 s, and the next began 0.5 s later, although the cleaner knew th
 
 **Fix.** If a pass has advanced the clean end, but not to the end of its plan, the next round begins at once. A round visits every partition of the node, so a backlog delays another partition by one pass, as before.
 A pass that fails or does not advance starts no such round. On 7544ecaf with only this change, the seeds 7000470, 7001129 and 7001489 are clean 41, 65 and 51 s after the last fault.
+With the smallest map, 256 keys and the fastest producer forced, the slowest of 26 runs took 86 s of the permitted 240, for 8,838 records.
 
 | Option, not built | Why not |
 | --- | --- |

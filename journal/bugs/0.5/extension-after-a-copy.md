@@ -18,7 +18,9 @@ a topic that ends below 5 * 10^11 keeps only the end offset of a deleted predece
 
 **Cost.** One response and two components in format version 5, and an entry in the catalog for each such topic. An added partition of such a topic does not begin at 0.
 
-**Open.** A whole topic that the copy lacks begins at 0 when it is created again. Nothing in the target tells its name from a new one, so only a gap in every new topic would cover it, and programs for 0.4 expect offset 0 there.
+**Open.** A whole topic that the copy lacks begins at 0 when it is created again. No fix exists while a topic with a new name begins at 0. Take two runs that are equal up to the last backup or run of the mirror.
+In one, the source then creates the topic and acknowledges offsets 0 to n. In the other it does nothing. The source is then lost, so the target has the same state and input in both, and chooses the same first offset.
+The second run requires 0, and the first more than n. So only a gap in every topic that the target ever creates afterwards would cover it. That was not built: it gives up the dense offsets of topics that have lost nothing, also after the restore of a single topic.
 The entry is missing if the imports ended before `upgrade finish`, or if a recovery of the catalog has lost their end.
 
 **Tests.** `CatalogStateTest.onlyAddedPartitionOfRestoredTopicBeginsAtHighestResumeOffset`, `MirrorScenarioTest.addedPartitionBegins*`, and `copy_sequences.extension_*`. `copy_sequences.creation_of_topic_that_the_copy_lacks` is expected to fail.
