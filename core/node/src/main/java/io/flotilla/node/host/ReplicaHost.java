@@ -466,17 +466,7 @@ public final class ReplicaHost implements ReplicaOwner, ReplicaRemover {
 
   /** Returns a closed replica that is not part of this host, for reading its state. */
   public Replica createClosedReplica(Manifest manifest) {
-    Replica replica =
-        new Replica(
-            context,
-            this,
-            log,
-            network,
-            verifier,
-            copyVerifier,
-            overwrittenAppends,
-            manifest,
-            DiskStatus.UNKNOWN_AGE);
+    Replica replica = constructReplica(manifest, DiskStatus.UNKNOWN_AGE);
     restoreGroup(replica, manifest);
     replica.close();
     return replica;
@@ -486,18 +476,22 @@ public final class ReplicaHost implements ReplicaOwner, ReplicaRemover {
     return listReplicas().stream().flatMap(SegmentReferences::streamSegments);
   }
 
+  private Replica constructReplica(Manifest manifest, DiskStatus diskStatus) {
+    return new Replica(
+        context,
+        this,
+        log,
+        network,
+        verifier,
+        copyVerifier,
+        overwrittenAppends,
+        manifest,
+        diskStatus);
+  }
+
   private Replica addReplica(Manifest manifest) {
     Replica replica =
-        new Replica(
-            context,
-            this,
-            log,
-            network,
-            verifier,
-            copyVerifier,
-            overwrittenAppends,
-            manifest,
-            diskVerifier.getStatus(manifest.groupId(), manifest.member()));
+        constructReplica(manifest, diskVerifier.getStatus(manifest.groupId(), manifest.member()));
     replicas.put(manifest.groupId(), replica);
     restoreGroup(replica, manifest);
     checkpointer.trackReplica(replica, manifest);
