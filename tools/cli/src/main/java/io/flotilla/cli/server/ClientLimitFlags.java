@@ -11,7 +11,7 @@ final class ClientLimitFlags {
       names = "--max-connections",
       paramLabel = "N",
       description =
-          "Client connections (default: one per 150 KiB of heap, up to 65536 and 3/4 of the open-file limit).")
+          "Client connections (default: one per 150 KiB of heap, up to 65536 and 5/8 of the open-file limit).")
   private @Nullable Long maxConnections;
 
   @Option(
