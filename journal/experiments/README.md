@@ -32,6 +32,7 @@ Measurements, tuning attempts, test campaigns and reviews.
 - [Retries kept an overloaded leader overloaded](retry-storm.md)
 - [Changed tests, and three failures on an overloaded machine](review-of-changed-tests.md)
 - [The figures of release 0.4, and those that they replaced](figures-of-the-fourth-release.md)
+- [Tests that could hide a bug](review-of-weakened-tests.md)
 - [Review of the features](review-of-features.md)
 - [Review of the second release](review-of-the-second-release.md)
 - [A secure season through a zone outage, a killed leader, a surge and a flood](season-through-faults.md)
