@@ -7,7 +7,7 @@ import time
 
 from harness.file_systems import LoopFileSystem, copy_directory
 from harness.librdkafka import RecordingProducer
-from harness.network import run_command
+from harness.network import run_command, set_last_process_id
 from harness.promise import check_promise, mark_expected_failure, mark_slow
 from harness.support import check_condition, poll_until, wait_until
 
@@ -105,6 +105,7 @@ def test_memory_of_deleted_partitions(cluster):
         time.sleep(5)
         return measure_live_heap_bytes(cluster.nodes[3])
 
+    set_last_process_id(20_000)
     cluster.initialize(3, 1)
     initial_bytes = measure_after_deletions(1)
     growth_bytes = measure_after_deletions(20) - initial_bytes

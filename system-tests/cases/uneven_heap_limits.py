@@ -1,8 +1,9 @@
-"""An upgraded cluster replaces the node that has the most partitions by an equal machine."""
+"""A failed node is replaced by a machine with an equal heap, and not by one with too little."""
 
 import collections
+import contextlib
 
-from harness.promise import check_promise, mark_slow
+from harness.promise import check_equal, check_promise, mark_slow
 from harness.releases import restart_with_current_release, select_previous_release
 from harness.support import log_event, poll_until, wait_until
 
@@ -34,3 +35,24 @@ def test_replacement_of_fullest_node(cluster):
         poll_until(cluster.is_healthy, 10)
         log_event(f"voters={[group['voters'] for group in cluster.get_status()['groups']]}")
     check_promise(result.returncode == 0, "the replacement is accepted", result.stderr[-400:])
+
+
+@mark_slow
+def test_small_spare_after_failure_of_catalog_leader(cluster):
+    """A new cluster. In a control run, a follower of the catalog fails instead of its leader."""
+
+    def has_replica():
+        with contextlib.suppress(KeyError):
+            group = cluster.get_group()
+            return 4 in group["voters"] or group["learners"]
+
+    cluster.heap_mb = 384
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth", 60_000)
+    cluster.heap_mb = 128
+    cluster.add_nodes([4])
+    cluster.run_command("config set dead_node_delay 10s")
+    leader_id = cluster.get_status()["catalog"]["leader"]
+    cluster.kill_nodes([leader_id % 3 + 1 if cluster.is_control else leader_id])
+    check_equal(bool(poll_until(has_replica, 35, 1)), False)
+    check_equal(cluster.list_exited_ids(), [])

@@ -42,6 +42,11 @@ def set_up_router():
     run_command("sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward")
 
 
+def set_last_process_id(process_id):
+    """jcmd finds a JVM by a socket in /tmp that is named by a process ID, which others repeat."""
+    run_command("sh", "-c", f"echo {process_id} >/proc/sys/kernel/ns_last_pid")
+
+
 def run_command(*command, input_text=None):
     return subprocess.run(
         command, input=input_text, text=True, check=True, stdout=subprocess.PIPE

@@ -10,7 +10,9 @@ Found by a model that tested the limits.
 **Fix.** A partition of a node's own groups counts 6 KiB instead of 2, so partitions with one segment get a third of the heap.
 The rule that lets a replacement exceed its heap as far as running nodes do now covers this difference too, or an upgraded cluster could not replace a node.
 A model that tested this found that the fullest node could still not be replaced, because only running nodes counted. A node that is down now counts too, for every heap that 0.4 would have accepted for it
-(`uneven_heap_limits`). So while a node of unknown heap is down, a replacement is limited about as in 0.4.
+(`uneven_heap_limits`). That tripled the limit of any spare while a node of unknown heap was down, as after the failure of the catalog's leader. Another model showed a spare of 128 MiB exit in a new cluster of nodes with 384 MiB.
+Such a node now counts with no less than the smallest known heap in its groups, and with no exception if none is known (`uneven_heap_limits.small_spare_after_failure_of_catalog_leader`).
+That is still too little if it had a larger heap than a peer and more replicas than that peer's heap holds. Storing each heap in the catalog would be exact, but not for a node that fails before the upgrade.
 
 | Option | Result |
 | --- | --- |

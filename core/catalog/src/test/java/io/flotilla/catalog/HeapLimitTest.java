@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.log.TopicService;
 import java.io.IOException;
@@ -145,6 +146,26 @@ class HeapLimitTest {
     cluster.runFor(Duration.ofMinutes(16));
 
     assertThat(cluster.listVoterNodeIds(2)).containsExactly(5, 6, 7);
+  }
+
+  @Test
+  void failedCatalogLeaderRaisesNoLimitOfSmallerHeap() throws IOException {
+    cluster.execute(
+        new AdminRequest.CreateTopics("a", List.of("u"), 1500), AdminResponse.TopicList.class);
+    cluster.addNodes(1);
+    long heapBytes = (512 << 10) + (FakeCluster.PARTITION_COUNT + 1500) * 3400L;
+    IntStream.rangeClosed(1, 6).forEach(nodeId -> cluster.getNode(nodeId).maxHeapBytes = heapBytes);
+    cluster.getNode(7).maxHeapBytes = heapBytes / 2;
+    cluster.runFor(Duration.ofSeconds(1));
+    int leaderId = cluster.groups.get(Topology.CATALOG_GROUP_ID).leader.nodeId();
+    cluster.getNode(leaderId).kill();
+
+    cluster.runFor(Duration.ofMinutes(16));
+    assertThat(cluster.listVoterNodeIds(1)).containsExactly(1, 2, 3);
+
+    cluster.getNode(7).maxHeapBytes = heapBytes;
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.listVoterNodeIds(1)).contains(7).doesNotContain(leaderId);
   }
 
   @Test

@@ -146,9 +146,13 @@ public final class HeapLimits {
         (nodeId, usedBytes) -> {
           long heapBytes = measurements.getMaxHeapBytes(nodeId);
           if (!measurements.isUp(nodeId)) {
-            // Its heap can be unknown. It stands for the smallest one that 0.4 has accepted.
+            // An unknown heap stands for that of a peer, and none for less than 0.4 has accepted.
             heapBytes =
-                Math.max(heapBytes, requireNonNull(formerBytes.get(nodeId)) - textHeapBytes);
+                Math.max(
+                    heapBytes > 0
+                        ? heapBytes
+                        : findSmallestPeerHeapBytes(state, measurements, nodeId),
+                    requireNonNull(formerBytes.get(nodeId)) - textHeapBytes);
           }
           if (heapBytes > 0 && usedBytes > heapBytes) {
             highestBytesByHeap.merge(heapBytes, usedBytes, Math::max);
@@ -167,6 +171,19 @@ public final class HeapLimits {
       }
     }
     return limitsByNode;
+  }
+
+  /** Returns the smallest known heap in the data groups of {@code nodeId}, or Long.MAX_VALUE. */
+  private static long findSmallestPeerHeapBytes(
+      CatalogState state, Measurements measurements, int nodeId) {
+    return state.getNodeGroupTable().listDataGroups().stream()
+        .map(HeapLimits::listNodeIds)
+        .filter(nodeIds -> nodeIds.contains(nodeId))
+        .flatMap(List::stream)
+        .mapToLong(measurements::getMaxHeapBytes)
+        .filter(heapBytes -> heapBytes > 0)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Returns 0 for the catalog, whose partitions and names count on every node. */
