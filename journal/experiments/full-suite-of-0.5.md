@@ -47,5 +47,5 @@ Of the other 653, 587 passed, 16 failed, 46 failed as expected, 3 passed unexpec
 | `test_promises.recorded_run`, `faulty_seasons.secure_season`, `random_disk_faults.random_rounds`, `overtaking_operations.random_operations_beside_stopped_group`, `combined_limits.clients_producers_and_groups` | The disk was full | None |
 | `scale.move_beside_many_segments`, `combined_limits.restart_with_producers_and_groups`, `.topic_deletion_at_group_limit` | Their sizes did not fit the heap's limits | Pass with corrected sizes. The first failed an append once on overloaded CPUs |
 | `many_topics.many_topics_with_retention`, `mirror_stale_sources.once_with_only_cut_off_broker`, `producer_epochs.recovery_with_slow_commits` | Probably the load, of 40 to 80 | Pass |
-| `producer_epochs.faults_in_mixed_cluster` | Unknown. A librdkafka producer with a delivery timeout of 1.2 or 3 s still failed over a tenth of its records 5 s after the last fault | It failed 2 of 5 runs, and 0 of 4 on 0f372417, so 819951cb may have caused it |
+| `producer_epochs.faults_in_mixed_cluster` | Probably [the reconnect backoff](../bugs/0.5/reconnect-backoff-of-librdkafka.md). A librdkafka producer with a delivery timeout of 1.2 or 3 s still failed over a tenth of its records 5 s after the last fault | It failed 2 of 5 runs, and 0 of 4 on 0f372417 |
 | `recovered_leading_gaps.deletion_that_waits_for_recovery` | [Product](../bugs/0.5/offsets-of-a-recreated-topic.md): a consumer at offset 100 got 50 of the new topic's 150 records, because the deletion overtook the recovery's fence | Passed twice before the fix |

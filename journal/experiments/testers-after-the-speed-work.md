@@ -35,7 +35,7 @@ Three models tested 0f372417 on real processes for about an hour, and three more
 ## Leads
 
 - An idempotent kafkajs producer with awaited calls failed permanently after all nodes were killed (once).
-- librdkafka's `list_offsets` failed with `_NOENT` for 44 and 85 s after a partition had healed.
+- librdkafka's `list_offsets` failed with `_NOENT` for 44 and 85 s after a partition had healed. By its source, it takes a cached leader of -1 for a permanent error, and does not refresh.
 - Java 2.4 to 2.7 could drop partitions after a refused Metadata response and a proxy's lower epoch (by reading).
 - Commits of new groups were refused at a reported 91% of the limit, whose message says 100%. That is [their own size](review-of-weakened-tests.md#changes-that-were-right).
 - kafka-python with `acks=0`, TLS and large records stored nothing within 6 s. The test script was not ruled out.

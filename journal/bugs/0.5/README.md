@@ -124,3 +124,5 @@
 - [Leads after the speed work (not examined)](leads-after-the-speed-work.md)
 - [A test of the Fetch size presumed a fast poll](fetch-size-test-and-real-clock.md)
 - [Small finds in release 0.4 that nobody has examined (open)](unexamined-finds.md)
+- [librdkafka waited for its reconnect backoff after several faults (open)](reconnect-backoff-of-librdkafka.md)
+- [Four clients misread a recreated topic or fail in it (open)](clients-of-a-recreated-topic.md)

@@ -1,0 +1,40 @@
+"""A GlobalKTable of Kafka Streams has no record of a deleted topic with its topic's name."""
+
+from harness.drivers import start_java
+from harness.librdkafka import create_producer
+from harness.promise import check_equal, mark_expected_failure
+from harness.support import check_condition, log_event
+
+
+def append_keys(cluster, prefix, key_count):
+    producer = create_producer(cluster)
+    for number in range(key_count):
+        producer.produce("auth", b"allowed", f"{prefix}-{number}")
+    check_condition(producer.flush(30) == 0, "Appends have failed")
+
+
+def count_table_keys(cluster, state_name):
+    """Starts the application again if it has failed, as Streams asks after it has wiped a store."""
+    for _ in range(2):
+        arguments = cluster.get_bootstrap(), cluster.directory / state_name
+        reader = start_java(
+            "GlobalTableReader.java", *arguments, class_path_variable="FRAMEWORK_CLASS_PATH"
+        )
+        result = reader.read_remaining_lines(120)[-1]
+        log_event(f"{state_name=} {result=}")
+        if result != "failed":
+            break
+    return result
+
+
+@mark_expected_failure
+def test_restart_after_recreation(cluster):
+    """The topic has 100 keys, and its successor 5 others. A control run has no old state."""
+    cluster.initialize(1, 1)
+    cluster.create_topic("auth")
+    append_keys(cluster, "old", 100)
+    check_condition(count_table_keys(cluster, "state") == "100", "The first table is incomplete")
+    cluster.run_command("topic delete auth --yes")
+    cluster.create_topic("auth")
+    append_keys(cluster, "new", 5)
+    check_equal(count_table_keys(cluster, "other-state" if cluster.is_control else "state"), "5")
