@@ -126,3 +126,4 @@
 - [Small finds in release 0.4 that nobody has examined (open)](unexamined-finds.md)
 - [librdkafka waited for its reconnect backoff after several faults (open)](reconnect-backoff-of-librdkafka.md)
 - [Four clients misread a recreated topic or fail in it (open)](clients-of-a-recreated-topic.md)
+- [The leading gap of a recreated compacted topic expired](expired-leading-gap.md)

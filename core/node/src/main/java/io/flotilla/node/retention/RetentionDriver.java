@@ -155,7 +155,11 @@ public final class RetentionDriver {
     if (topic.isCompacted() && retention.maxAgeMillis() != Retention.UNLIMITED) {
       // The cleaner merges old records with newer ones, so their segment may never expire whole.
       long expiredEndOffset = ages.getExpiredEndOffset(partition, retention.maxAgeMillis());
-      if (expiredEndOffset > (expiry == null ? partition.getStartOffset() : expiry.startOffset())) {
+      long startOffset = expiry == null ? partition.getStartOffset() : expiry.startOffset();
+      // A gap alone does not expire, so positions in it stay valid.
+      if (expiredEndOffset > startOffset
+          && partition.countRecordsFrom(startOffset)
+              > partition.countRecordsFrom(expiredEndOffset)) {
         expiry =
             new GroupCommand.Expiry(
                 partition.getOwnership(),

@@ -11,9 +11,11 @@ import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.common.log.ResumeOffsets;
+import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +70,30 @@ final class RecreatedTopicScenarioTest extends RecoveryScenarioBase {
         cluster.waitForLeader(CATALOG).findNode().getClusterView().getTopics().get(TOPIC_NAME);
     client = new ScenarioClient(cluster, topic.partitionIds()[0]);
     client.forgetBatchesFrom(endOffset);
+  }
+
+  @Test
+  void leadingGapOfCompactedTopicDoesNotExpire() {
+    createAndDeleteTopic();
+    cluster.executeAdminRequest(
+        new AdminRequest.CreateTopics(
+            "recreation",
+            List.of(TOPIC_NAME),
+            /* partitionCount= */ 1,
+            /* retentionMs= */ 5_000,
+            Retention.UNLIMITED,
+            Map.of("cleanup.policy", "compact,delete")),
+        AdminResponse.TopicList.class);
+
+    cluster.runFor(ofSeconds(60));
+
+    var description = describeTopic(TOPIC_NAME).partitions().getFirst();
+    assertThat(description.endOffset()).isPositive();
+    assertThat(description.startOffset()).isZero();
+    Topic topic =
+        cluster.waitForLeader(CATALOG).findNode().getClusterView().getTopics().get(TOPIC_NAME);
+    client = new ScenarioClient(cluster, topic.partitionIds()[0]);
+    client.forgetBatchesFrom(description.endOffset());
   }
 
   /** The deletion reaches the restarted group before the fence. A survivor has a shorter log. */
