@@ -134,3 +134,29 @@ def test_creation_of_topic_that_the_copy_lacks(cluster):
     if not cluster.is_control:
         standby.create_topic("auth")
     check_equal(sorted(lost_values.keys() & append_records(standby, 0, "new")), [])
+
+
+def restore_in_same_cluster(cluster):
+    create_backup(cluster)
+    cluster.run_command("topic delete auth --yes")
+    cluster.run_command(f"restore {get_target(cluster)} --topic auth")
+    cluster.run_command("partition resume --all")
+
+
+def test_earlier_backup_of_deleted_topic(cluster):
+    """The latest backup lacks the topic, except in a control run. Each gap is backed up."""
+    cluster.initialize(1, 1)
+    cluster.run_command("topic create auth other")
+    append_records(cluster, 0, "copied")
+    for _ in range(2):
+        restore_in_same_cluster(cluster)
+    lost_offset = max(append_records(cluster, 0, "lost"))
+    create_backup(cluster)
+    if not cluster.is_control:
+        cluster.run_command("topic delete auth --yes")
+    create_backup(cluster)
+    standby = create_standby(cluster, 1)
+    standby.run_command(f"restore {get_target(cluster)} --number 1")
+    standby.run_command("partition resume --all")
+    new_offset = min(append_records(standby, 0, "new"))
+    check_promise(new_offset > lost_offset, f"an offset above {lost_offset}", new_offset)

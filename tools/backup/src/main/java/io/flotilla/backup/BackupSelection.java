@@ -50,22 +50,21 @@ public record BackupSelection(BackupManifest manifest, List<BackupManifest.Saved
   }
 
   /**
-   * Returns the earlier backup whose interrupted restore occupies a topic name of this selection,
-   * or else this selection.
+   * Returns the earlier backup whose interrupted restore occupies one of {@code topicNames}, or
+   * else this selection. Without {@code topicNames}, a topic that this selection lacks counts too.
    *
    * @throws BackupException if that restore has not created all of {@code topicNames}, so that it
    *     can have been meant for other topics
    */
   public BackupSelection selectInterruptedBackup(
       BackupReader reader, Set<String> topicNames, List<Topic> clusterTopics) throws IOException {
-    Set<String> selectedNames = getTopicNames();
     Map<UUID, Set<String>> namesByImportId = new HashMap<>();
     Set<UUID> interruptedIds = new HashSet<>();
     for (Topic topic : clusterTopics) {
       TopicImport state = topic.importState();
       if (state != null && !state.importId().equals(manifest.backupId())) {
         namesByImportId.computeIfAbsent(state.importId(), _ -> new HashSet<>()).add(topic.name());
-        if (!state.published() && selectedNames.contains(topic.name())) {
+        if (!state.published() && (topicNames.isEmpty() || topicNames.contains(topic.name()))) {
           interruptedIds.add(state.importId());
         }
       }

@@ -6,6 +6,7 @@ import io.flotilla.backup.store.BackupException;
 import io.flotilla.backup.store.BackupManifest;
 import io.flotilla.backup.store.BackupReader;
 import io.flotilla.backup.store.Pack;
+import io.flotilla.backup.store.ParallelReads;
 import io.flotilla.common.backup.BackupRequest;
 import io.flotilla.common.backup.BackupResponse;
 import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -122,25 +124,41 @@ public final class Restore {
   }
 
   /**
-   * Returns the highest end offset of each topic name in the latest readable backup after the
-   * restored one, which can lack its gaps.
+   * Returns the highest end offset of each selected topic name in the latest readable backup that
+   * has the name and follows the restored one, which can lack its gaps.
    */
   private Map<String, Long> readLatestEndOffsets() throws IOException {
+    Set<String> missingNames = new HashSet<>();
+    savedTopics.forEach(topic -> missingNames.add(topic.name()));
     Map<String, Long> endOffsetsByName = new HashMap<>();
-    for (long number :
-        reader.requireBackupNumbers().tailSet(manifest.number(), false).descendingSet()) {
-      try {
-        for (BackupManifest.SavedTopic topic : reader.readManifest(number).topics()) {
-          topic
-              .partitions()
-              .forEach(saved -> endOffsetsByName.merge(topic.name(), saved.endOffset(), Math::max));
+    Set<Long> numbers =
+        reader.requireBackupNumbers().tailSet(manifest.number(), false).descendingSet();
+    try (var topicLists = ParallelReads.readAll(numbers, this::readTopicsIfIntact)) {
+      while (!missingNames.isEmpty()) {
+        List<BackupManifest.SavedTopic> topics = topicLists.takeNext();
+        if (topics == null) {
+          break;
         }
-        break;
-      } catch (IOException _) {
-        // A damaged later backup can be the reason for restoring an earlier one.
+        for (BackupManifest.SavedTopic topic : topics) {
+          if (missingNames.remove(topic.name())) {
+            topic
+                .partitions()
+                .forEach(
+                    saved -> endOffsetsByName.merge(topic.name(), saved.endOffset(), Math::max));
+          }
+        }
       }
     }
     return endOffsetsByName;
+  }
+
+  private List<BackupManifest.SavedTopic> readTopicsIfIntact(long number) {
+    try {
+      return reader.readManifest(number).topics();
+    } catch (IOException _) {
+      // A damaged later backup can be the reason for restoring an earlier one.
+      return List.of();
+    }
   }
 
   /**

@@ -113,6 +113,22 @@ class BackupTest {
         .hasMessageContaining("--number 1");
   }
 
+  @Test
+  void interruptedRestoreKeepsItsBackupIfLatestOneLacksTopic() throws Exception {
+    Topic interrupted = new InMemoryNode().runRestore(target).topic;
+    source.topic = null;
+    runBackup();
+    var reader = new BackupReader(new DirectoryStore(target));
+    BackupSelection latest = BackupSelection.selectBackup(reader, null, Set.of());
+
+    BackupSelection selection =
+        latest.selectInterruptedBackup(reader, Set.of(), List.of(interrupted));
+
+    assertThat(selection.manifest().number()).isEqualTo(1);
+    assertThat(latest.selectInterruptedBackup(reader, Set.of("other"), List.of(interrupted)))
+        .isSameAs(latest);
+  }
+
   private void compactTopic() {
     source.topic =
         source.topic.withConfiguration(Retention.FOREVER, Map.of("cleanup.policy", "compact"));
@@ -265,6 +281,17 @@ class BackupTest {
   void restoreOfEarlierBackupResumesAboveLatestOne() throws Exception {
     source.endOffset = 1L << 50;
     source.appendValues("f");
+    runBackup();
+
+    assertThat(new InMemoryNode().runRestore(target, 1L).endOffset).isGreaterThan(source.endOffset);
+  }
+
+  @Test
+  void restoreOfEarlierBackupResumesAboveLatestOneWithTopic() throws Exception {
+    source.endOffset = 1L << 50;
+    source.appendValues("f");
+    runBackup();
+    source.topic = null;
     runBackup();
 
     assertThat(new InMemoryNode().runRestore(target, 1L).endOffset).isGreaterThan(source.endOffset);
