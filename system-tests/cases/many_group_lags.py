@@ -4,9 +4,11 @@ import json
 import struct
 import time
 
+from cases.combined_limits import add_groups
 from harness import wire
-from harness.promise import check_equal
-from harness.support import check_condition, log_event
+from harness.librdkafka import RecordingProducer
+from harness.promise import check_equal, check_no_exit
+from harness.support import check_condition, log_event, start_thread
 
 TOPICS = [f"merchant-{index}" for index in range(4000)]
 
@@ -65,3 +67,28 @@ def test_group_behind_abandoned_groups(cluster):
     lags = [read_lag_metric(node, "settlement") for _ in range(10)]
     log_event(f"STEP {lags=} listed={'settlement' in cluster.run_command('consumer lag')}")
     check_equal(set(lags) - {None}, {500})
+
+
+def test_concurrent_scrapes_with_large_groups(cluster):
+    """Consumer groups are at 85% of their limit. A control run scrapes one at a time."""
+    cluster.initialize(1, 1)
+    node = cluster.nodes[1]
+    cluster.create_topic("topic-0", 4000)
+    cluster.create_topic("auth")
+    add_groups(cluster, 0.85)
+    producer = RecordingProducer(cluster, "auth").start_load(100)
+    row_counts = []
+
+    def scrape_metrics():
+        row_counts.append(str(node.call_admin("/metrics")[1]).count("consumer_lag_records{"))
+
+    for scraper_count in (1, 1) if cluster.is_control else (1, 2, 4, 8, 16):
+        start_time = time.monotonic()
+        row_counts.clear()
+        for _ in range(3):
+            for thread in [start_thread(scrape_metrics) for _ in range(scraper_count)]:
+                thread.join()
+            time.sleep(1)
+        stall_seconds = producer.get_longest_stall(start_time)
+        log_event(f"STEP {scraper_count=} {stall_seconds=} {row_counts=}")
+        check_no_exit(cluster)

@@ -121,6 +121,8 @@
 - [A partition that was added after a restore or promotion reused offsets](extension-after-a-copy.md)
 - [A restore continued below the offsets of a later promotion or recovery (partly open)](restore-below-a-promotion.md)
 - [The lag metric was too low or absent with many groups or topics](lag-metric-beyond-row-limit.md)
+- [Concurrent lag measurements exhausted a coordinator's heap](concurrent-lag-measurements.md)
+- [A restore overlooked the backups of a deleted topic](restore-of-deleted-topic.md)
 - [Leads after the speed work (not examined)](leads-after-the-speed-work.md)
 - [A test of the Fetch size presumed a fast poll](fetch-size-test-and-real-clock.md)
 - [Small finds in release 0.4 that nobody has examined (open)](unexamined-finds.md)

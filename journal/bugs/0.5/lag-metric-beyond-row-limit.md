@@ -9,6 +9,6 @@
 
 Keeping the lags of earlier scrapes would fill the remaining holes, but with old values.
 
-**Cost.** A measurement holds the offsets of 64 groups instead of one, and a scrape holds one row for each group.
+**Cost.** A measurement holds the offsets of up to 64 groups instead of one, which [needed a limit](concurrent-lag-measurements.md), and a scrape holds one row for each group.
 
 **Tests.** `LagMeasurementTest`, and the cases of `many_group_lags`.

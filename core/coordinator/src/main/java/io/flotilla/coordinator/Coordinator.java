@@ -72,6 +72,16 @@ public final class Coordinator implements ConsumerGroupService {
     return usedPercents;
   }
 
+  /**
+   * Returns the stored size of the offsets of {@code groupId}, or {@link Long#MAX_VALUE} if its
+   * partition is not loaded. The result is not linearizable.
+   */
+  public long estimateOffsetBytes(String groupId) {
+    return partitions.isEmpty()
+        ? Long.MAX_VALUE
+        : partitions.get(OffsetsTopic.getPartitionIndex(groupId)).estimateOffsetBytes(groupId);
+  }
+
   @Override
   public void createOffsetsTopic(Runnable callback) {
     creationWaiters.add(callback);

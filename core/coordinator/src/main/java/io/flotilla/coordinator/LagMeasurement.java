@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,15 @@ public final class LagMeasurement {
   /** The reads of a batch share the round trip that confirms the coordinator's leadership. */
   private static final int GROUPS_PER_BATCH = 64;
 
+  /**
+   * Limits the stored size of a batch with several groups, to about 5,000 offsets. Their copies
+   * take eight times as much.
+   */
+  private static final long MAX_BATCH_BYTES = 64 << 10;
+
+  /** Each active measurement holds a batch, and the bounds of all partitions that it has seen. */
+  private static final int MAX_ACTIVE_COUNT = 4;
+
   /** After this, a step's remaining partitions no longer delay the others. */
   private static final long STEP_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
 
@@ -47,6 +57,7 @@ public final class LagMeasurement {
 
   private final Scheduler scheduler;
   private final ConsumerGroupService groups;
+  private final ToLongFunction<String> estimateOffsetBytes;
   private final PartitionService partitions;
   private final ClusterView view;
   private final LagSource.Request request;
@@ -59,6 +70,7 @@ public final class LagMeasurement {
   private final Map<PartitionKey, LogService.Offsets> boundsByKey = new HashMap<>();
   private final PriorityQueue<ConsumerLag> rows =
       new PriorityQueue<>(ConsumerLag.LARGEST_FIRST.reversed());
+  private Runnable onFinish = () -> {};
   private int awaitedGroupCount;
   private boolean complete = true;
   private boolean finished;
@@ -66,6 +78,7 @@ public final class LagMeasurement {
   private LagMeasurement(
       Scheduler scheduler,
       ConsumerGroupService groups,
+      ToLongFunction<String> estimateOffsetBytes,
       PartitionService partitions,
       ClusterView view,
       LagSource.Request request,
@@ -73,6 +86,7 @@ public final class LagMeasurement {
       Consumer<LagSource.Report> callback) {
     this.scheduler = scheduler;
     this.groups = groups;
+    this.estimateOffsetBytes = estimateOffsetBytes;
     this.partitions = partitions;
     this.view = view;
     this.request = request;
@@ -83,33 +97,49 @@ public final class LagMeasurement {
   /**
    * With {@code sumsTopics}, a report of all groups has one row for each group, with an empty topic
    * name, and no limit of rows.
+   *
+   * @param estimateOffsetBytes returns the stored size of the offsets of a group ID
    */
   public static LagSource createSource(
       Scheduler scheduler,
       ConsumerGroupService groups,
+      ToLongFunction<String> estimateOffsetBytes,
       LogService logService,
       Supplier<ClusterView> clusterViews,
       boolean sumsTopics) {
+    // A request for one group does not wait for the longer measurements of all groups.
+    var allGroupsLimiter = new TaskLimiter(MAX_ACTIVE_COUNT);
+    var singleGroupLimiter = new TaskLimiter(MAX_ACTIVE_COUNT);
     return (request, callback) ->
         new LagMeasurement(
                 scheduler,
                 groups,
+                estimateOffsetBytes,
                 logService.createForwardingService(_ -> false),
                 clusterViews.get(),
                 request,
                 sumsTopics,
                 callback)
-            .startMeasurement();
+            .submitMeasurement(request.group() == null ? allGroupsLimiter : singleGroupLimiter);
   }
 
-  private void startMeasurement() {
+  /** The timeout includes the time in the queue of {@code limiter}. */
+  private void submitMeasurement(TaskLimiter limiter) {
     if (request.group() == null) {
       pendingIndexes.addAll(request.partitionIndexes());
     } else {
       pendingGroupIds.add(request.group());
     }
-    scheduler.schedule(request.timeoutNanos(), () -> finishMeasurement(/* isComplete= */ false));
-    measureNextGroup();
+    Scheduler.Timer timer =
+        scheduler.schedule(
+            request.timeoutNanos(), () -> finishMeasurement(/* isComplete= */ false));
+    Runnable task = () -> scheduler.schedule(0, this::measureNextGroup);
+    onFinish =
+        () -> {
+          timer.cancel();
+          limiter.removeTask(task);
+        };
+    limiter.submitTask(task);
   }
 
   private void measureNextGroup() {
@@ -135,7 +165,7 @@ public final class LagMeasurement {
   }
 
   private void fetchNextBatch() {
-    int groupCount = Math.min(pendingGroupIds.size(), GROUPS_PER_BATCH);
+    int groupCount = countGroupsOfNextBatch();
     awaitedGroupCount = groupCount;
     for (int i = 0; i < groupCount; i++) {
       String groupId = pendingGroupIds.remove();
@@ -149,6 +179,20 @@ public final class LagMeasurement {
             }
           });
     }
+  }
+
+  private int countGroupsOfNextBatch() {
+    int groupCount = 0;
+    long remainingBytes = MAX_BATCH_BYTES;
+    for (String groupId : pendingGroupIds) {
+      long offsetBytes = estimateOffsetBytes.applyAsLong(groupId);
+      if (groupCount == GROUPS_PER_BATCH || offsetBytes > remainingBytes) {
+        break;
+      }
+      remainingBytes -= offsetBytes;
+      groupCount++;
+    }
+    return Math.max(1, groupCount);
   }
 
   private <T> void acceptResult(GroupResult<T> result, Consumer<T> consumer) {
@@ -251,7 +295,15 @@ public final class LagMeasurement {
   private void finishMeasurement(boolean isComplete) {
     if (!finished) {
       finished = true;
-      callback.accept(new LagSource.Report(List.copyOf(rows), isComplete));
+      var report = new LagSource.Report(List.copyOf(rows), isComplete);
+      // The callbacks of unanswered requests still reference this measurement.
+      pendingGroupIds.clear();
+      fetchedGroups.clear();
+      requestedKeys.clear();
+      boundsByKey.clear();
+      rows.clear();
+      onFinish.run();
+      callback.accept(report);
     }
   }
 }

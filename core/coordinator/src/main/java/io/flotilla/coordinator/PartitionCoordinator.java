@@ -156,6 +156,15 @@ final class PartitionCoordinator {
         : 0;
   }
 
+  /** Returns {@link Long#MAX_VALUE} if the groups are not loaded. */
+  long estimateOffsetBytes(String groupId) {
+    if (loaded == null) {
+      return Long.MAX_VALUE;
+    }
+    StoredGroup group = loaded.store.getTable().findGroup(groupId);
+    return group == null ? 0 : group.getOffsets().getSizeBytes();
+  }
+
   /** The log changes only under another leader, so a further load needs that, or more memory. */
   private boolean isLoadRefused() {
     if (lastRefusal == null) {

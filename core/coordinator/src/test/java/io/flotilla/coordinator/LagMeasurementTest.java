@@ -18,6 +18,8 @@ import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.simulated.Simulation;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,9 +31,14 @@ import org.junit.jupiter.api.Test;
 
 /** Each group is one record behind in each topic, and each request takes 1 ms. */
 final class LagMeasurementTest {
+  private static final LagSource.Request ALL_GROUPS =
+      new LagSource.Request(List.of(0), /* group= */ null, SECONDS.toNanos(1));
+
   private final Simulation simulation = new Simulation(1);
   private final Scheduler scheduler =
       simulation.createMachine("node:9440").startProcess().getScheduler();
+  private int pendingFetchCount;
+  private int maxPendingFetchCount;
 
   @Test
   void sumsOfGroupsIncludeTopicsBeyondRowLimit() {
@@ -58,7 +65,63 @@ final class LagMeasurementTest {
     assertThat(report.complete()).isTrue();
   }
 
+  @Test
+  void largeGroupsAreFetchedIndividually() {
+    LagSource.Report report = measureLag(70, 4000, /* sumsTopics= */ true);
+
+    assertThat(report.rows()).hasSize(70);
+    assertThat(maxPendingFetchCount).isEqualTo(1);
+  }
+
+  @Test
+  void concurrentRequestsAreQueuedAndComplete() {
+    LagSource source = createSource(2, 4000, /* sumsTopics= */ true);
+
+    List<LagSource.Report> reports = awaitReports(source, Collections.nCopies(16, ALL_GROUPS));
+
+    assertThat(reports).allMatch(report -> report.complete() && report.rows().size() == 2);
+    assertThat(maxPendingFetchCount).isEqualTo(4);
+  }
+
+  @Test
+  void activeAndQueuedRequestsTimeOutWithoutBlockingOthers() {
+    LagSource source = createSource(1, 4000, /* sumsTopics= */ true);
+    var shortRequest =
+        new LagSource.Request(List.of(0), /* group= */ null, MILLISECONDS.toNanos(5));
+
+    assertThat(awaitReports(source, Collections.nCopies(16, shortRequest)))
+        .noneMatch(LagSource.Report::complete);
+    assertThat(awaitReports(source, List.of(ALL_GROUPS))).allMatch(LagSource.Report::complete);
+  }
+
+  @Test
+  void requestForOneGroupBypassesQueueOfAllGroups() {
+    LagSource source = createSource(200, 1000, /* sumsTopics= */ false);
+    List<LagSource.Request> requests = new ArrayList<>(Collections.nCopies(4, ALL_GROUPS));
+    requests.add(new LagSource.Request(List.of(0), "group-0", MILLISECONDS.toNanos(20)));
+
+    assertThat(awaitReports(source, requests).getLast().complete()).isTrue();
+  }
+
   private LagSource.Report measureLag(int groupCount, int topicCount, boolean sumsTopics) {
+    return awaitReports(createSource(groupCount, topicCount, sumsTopics), List.of(ALL_GROUPS))
+        .getFirst();
+  }
+
+  private List<LagSource.Report> awaitReports(LagSource source, List<LagSource.Request> requests) {
+    List<CompletableFuture<LagSource.Report>> reports = new ArrayList<>();
+    for (LagSource.Request request : requests) {
+      var report = new CompletableFuture<LagSource.Report>();
+      reports.add(report);
+      scheduler.execute(() -> source.measureLag(request, report::complete));
+    }
+    simulation.runUntil(
+        () -> reports.stream().allMatch(CompletableFuture::isDone), SECONDS.toNanos(2));
+    assertThat(reports).allMatch(CompletableFuture::isDone);
+    return reports.stream().map(CompletableFuture::join).toList();
+  }
+
+  private LagSource createSource(int groupCount, int topicCount, boolean sumsTopics) {
     List<String> groupIds = IntStream.range(0, groupCount).mapToObj(i -> "group-" + i).toList();
     Map<UUID, Topic> topicsById = new HashMap<>();
     Map<PartitionKey, CommittedOffset> offsets = new HashMap<>();
@@ -72,11 +135,14 @@ final class LagMeasurementTest {
     ConsumerGroupService groups =
         createProxy(
             ConsumerGroupService.class,
-            (_, method, arguments) ->
-                scheduleResponse(
-                    arguments,
-                    GroupResult.createSuccess(
-                        method.getName().equals("listGroupIds") ? groupIds : offsets)));
+            (_, method, arguments) -> {
+              if (method.getName().equals("listGroupIds")) {
+                return scheduleResponse(arguments, GroupResult.createSuccess(groupIds));
+              }
+              maxPendingFetchCount = Math.max(maxPendingFetchCount, ++pendingFetchCount);
+              scheduler.schedule(MILLISECONDS.toNanos(1) - 1, () -> pendingFetchCount--);
+              return scheduleResponse(arguments, GroupResult.createSuccess(offsets));
+            });
     LogService logService =
         createProxy(
             LogService.class,
@@ -85,14 +151,8 @@ final class LagMeasurementTest {
                     ? proxy
                     : scheduleResponse(
                         arguments, new LogService.Offsets(LogError.NONE, 0, 1, /* route= */ null)));
-    var report = new CompletableFuture<LagSource.Report>();
-    var request = new LagSource.Request(List.of(0), /* group= */ null, SECONDS.toNanos(1));
-    scheduler.execute(
-        () ->
-            LagMeasurement.createSource(scheduler, groups, logService, () -> view, sumsTopics)
-                .measureLag(request, report::complete));
-    simulation.runUntil(report::isDone, SECONDS.toNanos(2));
-    return report.join();
+    return LagMeasurement.createSource(
+        scheduler, groups, _ -> 12L * topicCount, logService, () -> view, sumsTopics);
   }
 
   /** The last of {@code arguments} is the callback. */

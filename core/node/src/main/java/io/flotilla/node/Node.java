@@ -251,7 +251,12 @@ public final class Node {
 
   private LagSource createLagSource(boolean sumsTopics) {
     return LagMeasurement.createSource(
-        context.getScheduler(), consumerGroups, logService, cluster::getView, sumsTopics);
+        context.getScheduler(),
+        consumerGroups,
+        consumerGroups::estimateOffsetBytes,
+        logService,
+        cluster::getView,
+        sumsTopics);
   }
 
   /**
