@@ -6,10 +6,11 @@ import kafka
 from confluent_kafka import ConsumerGroupTopicPartitions, TopicPartition
 from confluent_kafka.admin import AdminClient
 
-from harness import wire
+from cases.copy_sequences import read_from_position
+from harness import releases, wire
 from harness.drivers import Driver, start_java, start_python
 from harness.librdkafka import create_consumer
-from harness.promise import check_equal, mark_ci
+from harness.promise import check_equal, mark_ci, mark_expected_failure
 from harness.support import log_event, poll_until, start_thread, wait_until
 
 
@@ -215,3 +216,20 @@ def test_commands_across_first_gap(cluster):
     cluster.run_command("topic delete auth --yes")
     cluster.run_command(f"restore {target} --topic auth")
     check_equal((read_lines(), wire.read_values(cluster, 0)), ([["new"], []], {100: b"new"}))
+
+
+@mark_expected_failure
+def test_creation_after_upgrade_of_topic_deleted_before(cluster):
+    """A control run deletes the topic after `upgrade finish`."""
+    releases.select_previous_release(cluster, [1], format_version=4)
+    cluster.initialize(1, 1)
+    cluster.create_topic("auth")
+    position = max(wire.append_values(cluster, 0, wire.create_values("old", 5))) + 1
+    releases.restart_with_current_release(cluster, [1])
+    cluster.wait_until_healthy()
+    command_lines = ["topic delete auth --yes", "upgrade finish --yes"]
+    for command_line in reversed(command_lines) if cluster.is_control else command_lines:
+        cluster.run_command(command_line)
+    cluster.create_topic("auth")
+    new_values = wire.append_values(cluster, 0, wire.create_values("new", 8))
+    check_equal(read_from_position(cluster, position, 8), list(new_values.values()))

@@ -6,7 +6,7 @@ from cases.backups import PARTITIONS
 from harness import releases
 from harness.backups import create_backup, get_target, replace_cluster, restore_backup
 from harness.librdkafka import RecordingProducer, create_consumer
-from harness.promise import check_equal, check_promise, mark_slow
+from harness.promise import check_equal, check_promise, mark_expected_failure, mark_slow
 
 NODE_IDS = [1, 2, 3]
 COMMITTED_OFFSET = 150
@@ -53,3 +53,20 @@ def test_continued_backup_of_release_0_4(cluster):
     copied_bytes = create_backup(cluster)["bytes_copied"]
     check_promise(200_000 < copied_bytes < 220_000, "only the new records", copied_bytes)
     check_restore(cluster, producer)
+
+
+@mark_expected_failure
+def test_restore_above_partition_limit(cluster):
+    """A topic is restored in its own cluster. A control run has fewer partitions than the limit."""
+    releases.select_previous_release(cluster, [1], format_version=4)
+    cluster.heap_mb = 128
+    cluster.initialize(1, 1)
+    cluster.create_topic("merchants", 1000 if cluster.is_control else 25_000)
+    cluster.create_topic("auth")
+    releases.run_previous_command(cluster, f"backup {get_target(cluster)}", format_version=4)
+    releases.restart_with_current_release(cluster, [1])
+    cluster.wait_until_healthy()
+    cluster.run_command("upgrade finish --yes")
+    cluster.run_command("topic delete auth --yes")
+    result = cluster.try_command(f"restore {get_target(cluster)} --topic auth")
+    check_promise(result.returncode == 0, "exit_status=0", result.stderr[-300:])

@@ -123,6 +123,7 @@
 - [The lag metric was too low or absent with many groups or topics](lag-metric-beyond-row-limit.md)
 - [Concurrent lag measurements exhausted a coordinator's heap](concurrent-lag-measurements.md)
 - [A restore overlooked the backups of a deleted topic](restore-of-deleted-topic.md)
+- [Deleted names and partition counts from release 0.4 (open)](state-from-release-0-4.md)
 - [Leads after the speed work (not examined)](leads-after-the-speed-work.md)
 - [A test of the Fetch size presumed a fast poll](fetch-size-test-and-real-clock.md)
 - [Small finds in release 0.4 that nobody has examined (open)](unexamined-finds.md)
