@@ -38,7 +38,7 @@ class FormatFixtureIT {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2, 3, 4, 5})
   void opensFixture(int version) throws Exception {
     runTar("--extract", version);
     checkpointed.setFormatVersion(version);
