@@ -130,3 +130,4 @@
 - [librdkafka waited for its reconnect backoff after several faults (open)](reconnect-backoff-of-librdkafka.md)
 - [Four clients misread a recreated topic or fail in it (open)](clients-of-a-recreated-topic.md)
 - [The leading gap of a recreated compacted topic expired](expired-leading-gap.md)
+- [Four clients misread a recreated topic or fail in it (partly open)](clients-of-a-recreated-topic.md)

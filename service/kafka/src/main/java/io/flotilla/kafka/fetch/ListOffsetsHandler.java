@@ -114,13 +114,25 @@ public final class ListOffsetsHandler implements ApiHandler {
           if (partition.timestamp() == LATEST_TIMESTAMP) {
             setOffset(result, offsets.endOffset(), route.leaderEpoch(), version);
           } else if (partition.timestamp() == EARLIEST_TIMESTAMP) {
-            setOffset(result, offsets.startOffset(), route.leaderEpoch(), version);
+            setOffset(result, selectEarliestOffset(offsets, version), route.leaderEpoch(), version);
           } else {
             timestampQueries.add(
                 createTimestampQuery(
                     route.partitionId(), offsets.startOffset(), partition, version, result));
           }
         });
+  }
+
+  /**
+   * kafka-python 2.0, Sarama 1.22 and kafkajs, which send no leader epoch, do not advance through a
+   * final gap. So they begin at the end of a partition that has only gaps, as a recreated one does.
+   */
+  static long selectEarliestOffset(LogService.Offsets offsets, short version) {
+    return version < FIRST_VERSION_WITH_LEADER_EPOCH
+            && !offsets.resumeGaps().isEmpty()
+            && offsets.countOffsetsFrom(offsets.startOffset()) == 0
+        ? offsets.endOffset()
+        : offsets.startOffset();
   }
 
   private static TimestampLookup.Query createTimestampQuery(
