@@ -75,17 +75,15 @@ class OverloadTest {
 
   @Test
   void requestNearItsTimeoutYieldsToLaterOnes() throws IOException {
-    List<RawClient> flood = sendFlood(400);
+    // A refusal that a paused thread delays beyond this timeout is reported as a timeout.
+    List<RawClient> flood = sendFlood(/* timeoutMillis= */ 4_000);
     int refusedCount = 0;
     for (RawClient client : flood) {
       short errorCode = client.receiveAppendResult().errorCode();
       refusedCount += errorCode == Errors.NOT_ENOUGH_REPLICAS.code() ? 1 : 0;
     }
     assertThat(refusedCount).isPositive();
-    // The timeout of a request can expire before the node thread has got its append.
-    int expectedHeldCount = FLOOD_COUNT - refusedCount;
-    await().until(() -> cluster.getHeldAppendCount() >= expectedHeldCount);
-    assertThat(cluster.getHeldAppendCount()).isEqualTo(expectedHeldCount);
+    assertThat(cluster.getHeldAppendCount()).isEqualTo(FLOOD_COUNT - refusedCount);
     cluster.releaseAppends();
     assertThat(flood.getLast().appendBatch("auth", 1, createBatch(10)).errorCode()).isZero();
   }

@@ -67,6 +67,8 @@ class QuotaTest {
     RawClient client = sendThrottledRequests(requestCount, (short) -1);
     client.close();
     RawClient successor = servers.connectClient();
+    // After this response, the event loop has polled the closed connection.
+    successor.call(TestRequests.createMetadata("auth"), 12, MetadataResponseData.class);
     successor.sendRequest(TestRequests.createProduce("auth", 0, createBatch(10)), 11);
     servers.cluster.setAccessPolicy(AccessPolicy.EMPTY);
     assertThat(successor.receiveAppendResult().errorCode()).isZero();
@@ -99,9 +101,18 @@ class QuotaTest {
     var requests = new ByteArrayOutputStream();
     var request = TestRequests.createProduce("auth", 1, createBatch(10_000)).setAcks(acks);
     for (int i = 0; i < requestCount; i++) {
-      requests.write(client.prepareRequest(request, 11));
+      // The socket buffers hold three requests, so only later ones can block.
+      if (i < 3) {
+        client.sendRequest(request, 11);
+      } else {
+        requests.write(client.prepareRequest(request, 11));
+      }
     }
     client.sendInBackground(requests.toByteArray());
+    // After this response, the first request is waiting for the quota.
+    servers
+        .connectClient("other")
+        .call(TestRequests.createMetadata("auth"), 12, MetadataResponseData.class);
     await().during(Duration.ofSeconds(1)).until(() -> !client.hasInput());
     return client;
   }
@@ -144,19 +155,22 @@ class QuotaTest {
     try (var producer =
         new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer())) {
       long startNanos = System.nanoTime();
-      for (int i = 0; i < 80; i++) {
+      int recordCount = 0;
+      // A paused producer falls below its quota, and needs more records to be throttled.
+      for (; recordCount < 80 || !isThrottled(producer); recordCount++) {
         producer.send(new ProducerRecord<>("auth", 0, null, new byte[10_000])).get();
-        Thread.sleep(i == 0 ? 200 : 0);
+        Thread.sleep(recordCount == 0 ? 200 : 0);
+        // The quota admits a record per 50 ms, after a burst of at most 24.
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+            .isGreaterThan(Duration.ofMillis(50).multipliedBy(recordCount + 1 - 24));
       }
-      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-          .isGreaterThan(Duration.ofMillis(2800));
-      assertThat(producer.metrics())
-          .anySatisfy(
-              (name, metric) -> {
-                assertThat(name.name()).isEqualTo("produce-throttle-time-max");
-                assertThat((double) metric.metricValue()).isPositive();
-              });
     }
+  }
+
+  private static boolean isThrottled(KafkaProducer<?, ?> producer) {
+    return producer.metrics().entrySet().stream()
+        .filter(entry -> entry.getKey().name().equals("produce-throttle-time-max"))
+        .anyMatch(entry -> (double) entry.getValue().metricValue() > 0);
   }
 
   @Test

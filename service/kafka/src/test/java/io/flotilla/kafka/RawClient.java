@@ -11,6 +11,7 @@ import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ApiMessageType;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -30,6 +31,7 @@ final class RawClient implements AutoCloseable {
   private final Socket socket;
   private final DataInputStream input;
   private final List<PendingRequest> pendingRequests = new ArrayList<>();
+  private final List<CompletableFuture<Void>> backgroundSends = new ArrayList<>();
   private int nextCorrelationId;
   String clientId = "test";
 
@@ -78,14 +80,15 @@ final class RawClient implements AutoCloseable {
 
   /** For bytes that the server may leave unread, or answer by closing the connection. */
   void sendInBackground(byte[] bytes) {
-    Thread.startVirtualThread(
+    Runnable send =
         () -> {
           try {
             sendBytes(bytes);
           } catch (IOException _) {
             // The next read fails too.
           }
-        });
+        };
+    backgroundSends.add(CompletableFuture.runAsync(send, Thread::startVirtualThread));
   }
 
   void sendBytes(byte[] bytes) throws IOException {
@@ -159,5 +162,7 @@ final class RawClient implements AutoCloseable {
   @Override
   public void close() throws IOException {
     socket.close();
+    // The file descriptor stays open until a blocked write has returned.
+    backgroundSends.forEach(CompletableFuture::join);
   }
 }

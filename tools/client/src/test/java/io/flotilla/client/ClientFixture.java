@@ -32,6 +32,11 @@ abstract class ClientFixture {
   }
 
   void openClient(UnaryOperator<ClientOptions> change) {
+    openUnconnectedClient(change);
+    assertThat(producer.openConnections(partitions).join()).isEqualTo(1);
+  }
+
+  void openUnconnectedClient(UnaryOperator<ClientOptions> change) {
     if (client != null) {
       client.close();
     }
@@ -40,7 +45,6 @@ abstract class ClientFixture {
             change.apply(ClientOptions.createDefault(cluster.getBootstrapServers())));
     partitions = client.createTopics(List.of(MockCluster.TOPIC), 4).join();
     producer = client.createProducer();
-    assertThat(producer.openConnections(partitions).join()).isEqualTo(1);
   }
 
   CompletableFuture<AppendResult> appendValue(int partitionIndex, String value) {

@@ -193,7 +193,8 @@ final class ProducerTest extends ClientFixture {
 
   @Test
   void extendsTheRequestTimeoutUntilASlowLeaderAnswers() {
-    openClient(
+    // An attempt to connect has the same short timeout, so the first append connects.
+    openUnconnectedClient(
         options ->
             options
                 .withRequestTimeout(Duration.ofMillis(200))
