@@ -131,3 +131,4 @@
 - [Four clients misread a recreated topic or fail in it (open)](clients-of-a-recreated-topic.md)
 - [The leading gap of a recreated compacted topic expired](expired-leading-gap.md)
 - [Four clients misread a recreated topic or fail in it (partly open)](clients-of-a-recreated-topic.md)
+- [Tests of the Maven build failed if a thread was paused](tests-and-paused-threads.md)
