@@ -17,14 +17,15 @@ of 30 ms to 1.5 s: of the whole JVM by SIGSTOP, and of a random quarter of its t
 | Three tests of idle or silent connections | Their sleep could begin before the server had accepted the connection | By reading | A later connection is answered first |
 | `ControlApiTest`, a silent catalog | It counted refreshes without waiting for the node thread | By reading | It waits for the first |
 | `ProducerTest`, a slow leader | Its setup had to connect within 200 ms | By reading | The first append connects |
+| `FetchTest`, after its first repair | After a slow second poll, the limit exceeds the fourfold growth, so the third response does not fill it | 11 of 22, with random delays added in `FetchAllowance` | A response must fill the smaller of the two. 22 of 22 passed |
 | `NoOpClusterTest` | Another process could take its port | By reading | The port stays bound |
 
-**After the fixes.** With the same pauses, the first three passed 14 of 14 runs, the overload and the Java producer 13 of 13, the abandoned requests 86 of 86 and `AdminConnectionTest` 5 of 5. `ServerTest` was not paused again.
+**After the fixes.** With the same pauses, the first three passed 14 of 14 runs, the overload and the Java producer 13 of 13, the abandoned requests 86 of 86, `AdminConnectionTest` 5 of 5 and `ServerTest` 3 of 3. All 648 tests of `service/kafka` passed once under each kind of pause.
 Seven deliberate defects each failed the changed test that covers them: no idle time in a drain, no progress of a slow sender, no shedding, twice the quota, a retried refusal, and a retry that is dated back always or too little.
 
 **Tried and failed.** Waiting for the count of held appends did not repair `OverloadTest` (1 failure in 14): a refusal that is reported as a timeout has no append.
 
-**No failure.** The client library in 11 runs, and the backup, the mirror and the certificates in one. 37 integration tests of ten classes passed once while their nodes, commands and test JVM were paused for up to 2 s.
+**No failure.** The client library in ten runs, and the backup, the mirror and the certificates in one. 37 integration tests of ten classes passed once while their nodes, commands and test JVM were paused for up to 2 s.
 The other integration tests were only read.
 
 **What remains.** The product's own thresholds still apply in tests. A stall of 3 s makes a node refuse a change, and fails a test with a raw client. The client library leaves a proxy after 1.2 s of silence and a connection after 1 s, which fails a test

@@ -158,16 +158,18 @@ class FetchTest {
     }
     int firstBytes = fetchHistoryBytes();
     assertThat(firstBytes).isLessThan(MAX_FETCH_BYTES / 4);
-    assertThat(fetchHistoryBytes()).isBetween(firstBytes + 1, MAX_FETCH_BYTES);
+    int responseBytes = fetchHistoryBytes();
+    assertThat(responseBytes).isBetween(firstBytes + 1, MAX_FETCH_BYTES);
     // The limit is MAX_FETCH_BYTES after a poll and round trip of under 20 ms, and a multiple of
     // it after a longer one (FetchAllowanceTest).
-    int responseBytes;
     long deadlineNanos = System.nanoTime() + Duration.ofSeconds(60).toNanos();
     do {
+      int maxGrownBytes = 4 * responseBytes;
       responseBytes = fetchHistoryBytes();
       int factor = Math.ceilDiv(responseBytes, MAX_FETCH_BYTES);
       assertThat(factor).isBetween(1, 4);
-      assertThat(responseBytes).isGreaterThanOrEqualTo(factor * MAX_FETCH_BYTES - 51_000);
+      assertThat(responseBytes)
+          .isGreaterThanOrEqualTo(Math.min(factor * MAX_FETCH_BYTES, maxGrownBytes) - 51_000);
     } while (responseBytes > MAX_FETCH_BYTES && System.nanoTime() < deadlineNanos);
     assertThat(responseBytes).isLessThanOrEqualTo(MAX_FETCH_BYTES);
   }
