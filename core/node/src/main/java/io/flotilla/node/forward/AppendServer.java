@@ -72,6 +72,9 @@ final class AppendServer {
     private final int nodeId;
     private final long sessionId;
 
+    /** A restarted sender opens a new session. A running one confirms later removals itself. */
+    private final long removalVersion = context.retiredSenders().getRemovalVersion();
+
     /** By sequence, from {@link #firstOpenSequence} on. */
     private final TreeMap<Long, Entry> entries = new TreeMap<>();
 
@@ -147,7 +150,9 @@ final class AppendServer {
             unsentResults.add(entry.result);
             scheduleFlush();
           };
-      if (context.retiredSenders().hasOutdatedUsers(nodeId, append.authorizingTopologyVersion())) {
+      if (context
+          .retiredSenders()
+          .hasOutdatedUsers(nodeId, append.authorizingTopologyVersion(), removalVersion)) {
         // The sender repeats an append after NOT_LEADER, but only the client's retry is authorized
         // again.
         callback.completeAppend(LogError.UNAVAILABLE, -1, -1, null);

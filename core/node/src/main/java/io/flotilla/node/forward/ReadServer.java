@@ -140,7 +140,9 @@ final class ReadServer {
       return;
     }
     long sizeBytes = (long) request.positions().size() * POSITION_BYTES + UNBUDGETED_POLL_BYTES;
-    if (context.retiredSenders().hasOutdatedUsers(nodeId, request.authorizingTopologyVersion())
+    RetiredSenders senders = context.retiredSenders();
+    if (senders.hasOutdatedUsers(
+            nodeId, request.authorizingTopologyVersion(), senders.getRemovalVersion())
         || !tryReserveBytes(sizeBytes)) {
       responder.accept(new ReadProtocol.PollResponse(List.of()));
       return;

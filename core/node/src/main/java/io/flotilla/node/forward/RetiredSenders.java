@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Recognizes the forwarded appends and polls that a retired node has permitted with outdated users.
  * A removal of access succeeds without such a node if that is silent, and it can return afterwards.
+ * A node in service can have such users too, after a start from an old data directory.
  */
 public final class RetiredSenders {
   static final int MIN_FORMAT_VERSION = 5;
@@ -18,6 +19,9 @@ public final class RetiredSenders {
   /** The first version in which this node has seen the present users and revocations. */
   private long usersVersion;
 
+  /** The version in which this process has last seen a user change or disappear, or 0. */
+  private long removalVersion;
+
   private long topologyVersion;
 
   /** Must get each topology of the node before it confirms that. */
@@ -27,10 +31,22 @@ public final class RetiredSenders {
         || !newPolicy.usersByName().equals(policy.usersByName())
         || !newPolicy.getRevocations().equals(policy.getRevocations())) {
       usersVersion = topology.version();
+      if (policy != null && mayRemoveAccess(policy, newPolicy)) {
+        removalVersion = usersVersion;
+      }
     }
     policy = newPolicy;
     topologyVersion = topology.version();
     retiredNodeIds = topology.retiredNodeIds();
+  }
+
+  private static boolean mayRemoveAccess(AccessPolicy previous, AccessPolicy next) {
+    return !next.usersByName().entrySet().containsAll(previous.usersByName().entrySet())
+        || !next.getRevocations().equals(previous.getRevocations());
+  }
+
+  long getRemovalVersion() {
+    return removalVersion;
   }
 
   long getTopologyVersion() {
@@ -39,11 +55,11 @@ public final class RetiredSenders {
 
   /**
    * {@code authorizingTopologyVersion} is 0 if the request needs no user, and below format version
-   * 5.
+   * 5. A sender that is not retired must have seen {@code requiredVersion}.
    */
-  boolean hasOutdatedUsers(int nodeId, long authorizingTopologyVersion) {
+  boolean hasOutdatedUsers(int nodeId, long authorizingTopologyVersion, long requiredVersion) {
     return authorizingTopologyVersion > 0
         && authorizingTopologyVersion < usersVersion
-        && retiredNodeIds.contains(nodeId);
+        && (authorizingTopologyVersion < requiredVersion || retiredNodeIds.contains(nodeId));
   }
 }

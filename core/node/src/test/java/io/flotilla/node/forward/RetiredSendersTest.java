@@ -24,10 +24,25 @@ final class RetiredSendersTest {
     applyTopology(20, AccessPolicy.EMPTY);
     applyTopology(30, AccessPolicy.EMPTY.withRetiredHosts(Map.of("host", 1L)));
 
-    assertThat(senders.hasOutdatedUsers(RETIRED_NODE_ID, 19)).isTrue();
-    assertThat(senders.hasOutdatedUsers(RETIRED_NODE_ID, 20)).isFalse();
-    assertThat(senders.hasOutdatedUsers(RETIRED_NODE_ID, 0)).isFalse();
-    assertThat(senders.hasOutdatedUsers(RETIRED_NODE_ID - 1, 19)).isFalse();
+    assertThat(senders.hasOutdatedUsers(RETIRED_NODE_ID, 19, 0)).isTrue();
+    assertThat(senders.hasOutdatedUsers(RETIRED_NODE_ID, 20, 0)).isFalse();
+    assertThat(senders.hasOutdatedUsers(RETIRED_NODE_ID, 0, 0)).isFalse();
+    assertThat(senders.hasOutdatedUsers(RETIRED_NODE_ID - 1, 19, 0)).isFalse();
+  }
+
+  @Test
+  void refusesSenderInServiceThatPrecedesObservedRemoval() {
+    var user = new User("former", Role.OPERATOR, List.of(), List.of());
+    applyTopology(5, AccessPolicy.EMPTY);
+    applyTopology(10, new AccessPolicy(Map.of("former", user)));
+    assertThat(senders.getRemovalVersion()).isZero();
+    applyTopology(20, AccessPolicy.EMPTY);
+    applyTopology(30, new AccessPolicy(Map.of("former", user)));
+
+    assertThat(senders.getRemovalVersion()).isEqualTo(20);
+    assertThat(senders.hasOutdatedUsers(1, 19, 20)).isTrue();
+    assertThat(senders.hasOutdatedUsers(1, 20, 20)).isFalse();
+    assertThat(senders.hasOutdatedUsers(1, 0, 20)).isFalse();
   }
 
   private void applyTopology(long version, AccessPolicy policy) {
