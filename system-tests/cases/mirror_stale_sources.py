@@ -32,6 +32,8 @@ WITHOUT_IDEMPOTENCE = {"enable.idempotence": False}
 
 class TwoBrokerKafka(ApacheKafka):
     def add_second_broker(self):
+        # Opens the connection on which broker 1 forwards changes, which it cannot do after a cut.
+        self.admin.create_topics([NewTopic("unused", 1, 1)], validate_only=True)["unused"].result()
         self.start_broker(2)
         self.wait_for_brokers()
         client = AdminClient({"bootstrap.servers": self.get_addresses([2]), "log_level": 0})
