@@ -3,7 +3,7 @@
 import collections
 import time
 
-from harness import wire
+from harness import network, wire
 from harness.drivers import start_kafkajs
 from harness.promise import check_equal, mark_expected_failure
 from harness.support import check_condition, wait_until
@@ -118,3 +118,29 @@ def test_calls_after_recreation(cluster):
     for _ in range(6):
         producer.write_line(0)
     check_equal(producer.read_remaining_lines(90), ["ok"] * 6)
+
+
+@mark_expected_failure
+def test_awaited_calls_after_outage(cluster):
+    """All nodes fail until a call has given up. Its record is stored, except in a control run."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    leader_id = cluster.get_leader().node_id
+    producer = start_kafkajs("kafkajs_line_producer.js", cluster.get_bootstrap([leader_id]))
+    producer.write_line(0)
+    check_condition(producer.read_line() == "ok", "The call before the outage has failed")
+    # The followers store the record, and their answers do not reach the leader.
+    network.set_rules([network.create_drop_rule({1, 2, 3} - {leader_id}, [leader_id])])
+    if not cluster.is_control:
+        producer.write_line(0)
+        time.sleep(0.2)
+    cluster.kill_nodes([1, 2, 3])
+    network.set_rules([])
+    if cluster.is_control:
+        producer.write_line(0)
+    check_condition(producer.read_line() != "ok", "The call in the outage has succeeded")
+    cluster.add_nodes([1, 2, 3])
+    cluster.wait_until_healthy()
+    for _ in range(3):
+        producer.write_line(0)
+    check_equal(producer.read_remaining_lines(90), ["ok"] * 3)

@@ -30,6 +30,9 @@
 **On Apache Kafka 4.4** (`producer_faults_on_kafka`, one run each). One request timeout stored 3 of 5 records without keys twice. Four producers with concurrent calls, and one kill of their leader,
 lost 16 acknowledged records, stored 12 twice and failed 123 calls.
 
+**Awaited calls (open).** A model that checked the promises saw the conflict without concurrent calls. The connection to the seed brokers has only the 5 retries of `new Kafka()`, so an outage of all nodes for about 8 s ends a call
+whose record is stored. kafkajs takes its sequence back, and the next call has other records under it. The node cannot tell that producer from one with concurrent calls, for which the first option above stores duplicates. No fix was built.
+
 **Cost of the first fix.** A retriable refusal of one partition delays the others of its call, which kafkajs repeats anyway.
 
-**Tests.** `kafkajs_sequences.calls_after_oversized_record`. Its cases for records without keys and for concurrent calls are expected to fail.
+**Tests.** `kafkajs_sequences.calls_after_oversized_record`. Its cases for records without keys, for concurrent calls and for an outage are expected to fail.
