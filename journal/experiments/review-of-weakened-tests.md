@@ -7,6 +7,7 @@ A model that wrote none of these changes read each test that release 0.4 or 0.5 
 | Change | What it hid | Now |
 | --- | --- | --- |
 | `restores.history_in_no_backup` ran `flotilla backup` instead of copying directories (85f3a334) | That copies lack moved history | `history_in_no_directory_copy` is the former test. It fails as expected: 1,000 of 2,000 records are missing |
+| So did `live_backups.committed_offsets_in_direct_backup` | That direct copies lack committed offsets | `committed_offsets_in_direct_copy` is the former test, and fails as expected. An earlier run, at twice the load, timed out in its setup |
 | The stalled readers of `shared_budgets` got their own client ID | The delay of a client with the same ID | `large_fetch_with_client_id_of_stalled_readers` fails as expected, with 1.9 s |
 | The rollback cases recover first (39ccacbe), so none had a second owner | Its export | `rollbacks.export_of_confirmed_second_owner` creates one by a wrong confirmation, and passes |
 | The audit stops no leader beside a down voter (891ef3f5) | A repair across a handover | `missing_segments.repair_after_stop_of_leader_beside_down_voter` passes. The audit is unchanged, because a change of it needs several runs on 8 idle CPUs |
@@ -33,7 +34,6 @@ A model that wrote none of these changes read each test that release 0.4 or 0.5 
 | Test | What it can hide |
 | --- | --- |
 | The audit, which runs [only in the full suite](../decisions/ci-on-eight-cores.md) | The cause of its [failure in CI](../bugs/0.4/audit-failures-in-ci.md), which stays unknown |
-| `live_backups.committed_offsets_in_direct_backup` | That direct copies of directories lack committed offsets. The former test did not finish its setup on two busy CPUs, so it was not restored |
 | `mixed_clients.faults_during_moves` | An outage of Metadata for a new Sarama consumer, in the four faults that leave nodes running |
 | The [five cases with changed timing](review-of-changed-tests.md#the-last-changes-before-release-04), `test_full_disk`, and the descriptors of a first backup | What that review names. They were not examined again |
 | `ProducerTest` and `ProxyTest` skip assertions on a starved machine. `test_large_blocks` is skipped without `mkfs.xfs` | Regressions on such machines. The kcat tests run in CI, which installs kcat |

@@ -14,7 +14,7 @@ from cases.restores import NODE_IDS, restore_nodes
 from harness import wire
 from harness.backups import finish_command, replace_cluster, restore_backup, start_paused_backup
 from harness.librdkafka import RecordingProducer, create_consumer
-from harness.promise import check_equal, mark_slow
+from harness.promise import check_equal, mark_expected_failure, mark_slow
 from harness.support import RepeatingTask, check_condition, poll_until
 
 PARTITION_COUNT = 100
@@ -110,12 +110,11 @@ def check_committed_offsets(cluster, producer):
     check_equal([min(offset, 150) for offset in offsets], [150, 150])
 
 
-@mark_slow
-def test_committed_offsets_in_slow_backup(cluster):
+def check_directory_copies(cluster, script):
     producer = back_up_during_compaction(
         cluster,
         lambda executor, resume_event: [
-            executor.submit(back_up_slowly, node, DIRECTORY_COPY_SCRIPT, resume_event)
+            executor.submit(back_up_slowly, node, script, resume_event)
             for node in cluster.nodes.values()
         ],
     )
@@ -124,6 +123,18 @@ def test_committed_offsets_in_slow_backup(cluster):
         time.sleep(5)
         cluster.recover_group(group)
     check_committed_offsets(cluster, producer)
+
+
+@mark_slow
+def test_committed_offsets_in_slow_backup(cluster):
+    check_directory_copies(cluster, DIRECTORY_COPY_SCRIPT)
+
+
+@mark_slow
+@mark_expected_failure
+def test_committed_offsets_in_direct_copy(cluster):
+    script = "tar --create --hard-dereference wal replicas $(ls | grep -vxE 'wal|replicas|reserve')"
+    check_directory_copies(cluster, script)
 
 
 @mark_slow
