@@ -11,6 +11,7 @@ A model that wrote none of these changes read each test that release 0.4 or 0.5 
 | The stalled readers of `shared_budgets` got their own client ID | The delay of a client with the same ID | `large_fetch_with_client_id_of_stalled_readers` fails as expected, with 1.9 s |
 | The rollback cases recover first (39ccacbe), so none had a second owner | Its export | `rollbacks.export_of_confirmed_second_owner` creates one by a wrong confirmation, and passes |
 | The audit stops no leader beside a down voter (891ef3f5) | A repair across a handover | `missing_segments.repair_after_stop_of_leader_beside_down_voter` passes. The audit is unchanged, because a change of it needs several runs on 8 idle CPUs |
+| Sarama retries `ErrOutOfBrokers` in all faults of `mixed_clients.faults_during_moves` (648386b3) | An outage of Metadata while nodes serve | `faults_of_one_node_during_moves` has the four faults that leave a majority, without that retry, and passes |
 | One mark covered all five producers of `kafkajs_extension_stalls` (1acb532d) | A stall at the default retry settings | `default_producers_of_old_partition` has those two, and passes with 4.1 s. The mark is right for the others, whose limits are unchanged: their fix [lost records](../bugs/0.5/kafkajs-after-extension.md) |
 
 ## Changes that were right
@@ -34,7 +35,6 @@ A model that wrote none of these changes read each test that release 0.4 or 0.5 
 | Test | What it can hide |
 | --- | --- |
 | The audit, which runs [only in the full suite](../decisions/ci-on-eight-cores.md) | The cause of its [failure in CI](../bugs/0.4/audit-failures-in-ci.md), which stays unknown |
-| `mixed_clients.faults_during_moves` | An outage of Metadata for a new Sarama consumer, in the four faults that leave nodes running |
 | The [five cases with changed timing](review-of-changed-tests.md#the-last-changes-before-release-04), `test_full_disk`, and the descriptors of a first backup | What that review names. They were not examined again |
 | `ProducerTest` and `ProxyTest` skip assertions on a starved machine. `test_large_blocks` is skipped without `mkfs.xfs` | Regressions on such machines. The kcat tests run in CI, which installs kcat |
 | Expected failures are not strict, and some cases fail at times | A fix, or a further regression in the same case |

@@ -174,13 +174,11 @@ def test_operations(cluster):
     check_clients(cluster, 3, run_scenario)
 
 
-@mark_slow
-def test_faults_during_moves(cluster, monkeypatch):
+def check_faults_during_moves(cluster, faults):
     """Each fault begins at a random time during a move."""
-    monkeypatch.setenv("EXPECTS_TOTAL_OUTAGE", "1")
 
     def run_scenario(topics):
-        for fault in ("kill", "pause", "cut", "stop", "kill_all") * 2:
+        for fault in faults * 2:
             partitions = [f"{topic}:{random.randrange(4)}" for topic in topics]
             partitions += [f"__consumer_offsets:{index}" for index in random.sample(range(16), 6)]
             node_id = cluster.get_leader(random.randint(1, 3)).node_id
@@ -204,3 +202,15 @@ def test_faults_during_moves(cluster, monkeypatch):
             cluster.wait_until_healthy()
 
     check_clients(cluster, 4, run_scenario)
+
+
+@mark_slow
+def test_faults_during_moves(cluster, monkeypatch):
+    monkeypatch.setenv("EXPECTS_TOTAL_OUTAGE", "1")
+    check_faults_during_moves(cluster, ("kill", "pause", "cut", "stop", "kill_all"))
+
+
+@mark_slow
+def test_faults_of_one_node_during_moves(cluster):
+    """A majority keeps running, so the Sarama consumer does not retry ErrOutOfBrokers."""
+    check_faults_during_moves(cluster, ("kill", "pause", "cut", "stop"))
