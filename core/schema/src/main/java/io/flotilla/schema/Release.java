@@ -6,5 +6,5 @@ package io.flotilla.schema;
  * @param formatVersion the latest format version that it supports
  */
 public record Release(String name, int formatVersion) {
-  public static final Release CURRENT = new Release("0.5.0-SNAPSHOT", FormatVersion.LATEST);
+  public static final Release CURRENT = new Release("0.5.0", FormatVersion.LATEST);
 }
