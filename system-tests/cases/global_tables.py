@@ -1,5 +1,7 @@
 """A GlobalKTable of Kafka Streams has no record of a deleted topic with its topic's name."""
 
+import time
+
 from harness.drivers import start_java
 from harness.librdkafka import create_producer
 from harness.promise import check_equal, mark_expected_failure
@@ -13,9 +15,9 @@ def append_keys(cluster, prefix, key_count):
     check_condition(producer.flush(30) == 0, "Appends have failed")
 
 
-def count_table_keys(cluster, state_name):
+def count_table_keys(cluster, state_name, max_start_count=2):
     """Starts the application again if it has failed, as Streams asks after it has wiped a store."""
-    for _ in range(2):
+    for _ in range(max_start_count):
         arguments = cluster.get_bootstrap(), cluster.directory / state_name
         reader = start_java(
             "GlobalTableReader.java", *arguments, class_path_variable="FRAMEWORK_CLASS_PATH"
@@ -27,10 +29,8 @@ def count_table_keys(cluster, state_name):
     return result
 
 
-@mark_expected_failure
-def test_restart_after_recreation(cluster):
+def check_table_after_recreation(cluster):
     """The topic has 100 keys, and its successor 5 others. A control run has no old state."""
-    cluster.initialize(1, 1)
     cluster.create_topic("auth")
     append_keys(cluster, "old", 100)
     check_condition(count_table_keys(cluster, "state") == "100", "The first table is incomplete")
@@ -38,3 +38,35 @@ def test_restart_after_recreation(cluster):
     cluster.create_topic("auth")
     append_keys(cluster, "new", 5)
     check_equal(count_table_keys(cluster, "other-state" if cluster.is_control else "state"), "5")
+
+
+def test_restart_after_recreation(cluster):
+    cluster.initialize(1, 1)
+    check_table_after_recreation(cluster)
+
+
+def test_valid_checkpoints_in_recreated_topic(cluster):
+    """Only the checkpoint of the deleted topic stops the application, also in an empty successor."""
+    cluster.initialize(1, 1)
+    cluster.create_topic("auth")
+    append_keys(cluster, "old", 100)
+    check_condition(count_table_keys(cluster, "state") == "100", "The first table is incomplete")
+    cluster.run_command("topic delete auth --yes")
+    cluster.run_command("topic create auth --partitions 3")
+    check_equal(count_table_keys(cluster, "state"), "0")
+    check_equal(count_table_keys(cluster, "state", max_start_count=1), "0")
+    append_keys(cluster, "new", 1)
+    for _ in range(2):
+        check_equal(count_table_keys(cluster, "state", max_start_count=1), "1")
+
+
+@mark_expected_failure
+def test_restart_after_recovery_and_recreation(cluster):
+    """Two of three nodes are lost before the first topic is created. A control has no old state."""
+    cluster.initialize(3, 1)
+    cluster.kill_nodes([2, 3])
+    time.sleep(4)
+    cluster.recover_group("catalog")
+    time.sleep(4)
+    cluster.recover_group(1)
+    check_table_after_recreation(cluster)

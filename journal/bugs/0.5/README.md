@@ -128,6 +128,7 @@
 - [A test of the Fetch size presumed a fast poll](fetch-size-test-and-real-clock.md)
 - [Small finds in release 0.4 that nobody has examined (open)](unexamined-finds.md)
 - [librdkafka waited for its reconnect backoff after several faults (open)](reconnect-backoff-of-librdkafka.md)
+- [The leading gap of a recreated compacted topic expired](expired-leading-gap.md)
 - [Four clients misread a recreated topic or fail in it (partly open)](clients-of-a-recreated-topic.md)
 - [The leading gap of a recreated compacted topic expired](expired-leading-gap.md)
 - [Tests of the Maven build failed if a thread was paused](tests-and-paused-threads.md)

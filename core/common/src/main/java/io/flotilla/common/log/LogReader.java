@@ -42,6 +42,15 @@ public interface LogReader {
   /** Adds a partition or changes its position. A poll does not advance positions. */
   void setPosition(int partitionId, long offset, int maxBytes, int expectedLeaderEpoch);
 
+  /**
+   * For a client that copies all of an added partition, and discards its copy at
+   * OFFSET_OUT_OF_RANGE. A position in (0, end] of the leading gap of a recreated topic gets that
+   * error, and no poll advances the client to such a position. Position 0 stays valid when the
+   * start offset passes the gap. The topic must not be a mirror's. A forwarding reader ignores
+   * this.
+   */
+  default void rejectPredecessorPositions(int partitionId) {}
+
   void removePartition(int partitionId);
 
   /**

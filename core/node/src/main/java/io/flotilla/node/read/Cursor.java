@@ -8,6 +8,9 @@ final class Cursor {
   int maxBytes;
   int expectedLeaderEpoch;
 
+  /** See {@link PollingReader#rejectPredecessorPositions}. */
+  boolean rejectsPredecessorPositions;
+
   /** Whether a poll has reported the partition. */
   boolean reported;
 

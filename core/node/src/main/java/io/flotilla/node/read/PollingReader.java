@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
+import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.PollMemory;
+import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.context.NodeMetrics;
@@ -115,6 +117,11 @@ final class PollingReader implements LogReader {
     cursor.maxBytes = maxBytes;
     cursor.expectedLeaderEpoch = expectedLeaderEpoch;
     enqueueCursor(cursor);
+  }
+
+  @Override
+  public void rejectPredecessorPositions(int partitionId) {
+    requireNonNull(cursors.get(partitionId)).rejectsPredecessorPositions = true;
   }
 
   @Override
@@ -250,11 +257,15 @@ final class PollingReader implements LogReader {
       response.addError(cursor, error, route);
       return CursorState.SERVED;
     }
-    if (cursor.offset < partition.getStartOffset() || cursor.offset > partition.getEndOffset()) {
+    long gapEndOffset =
+        cursor.rejectsPredecessorPositions ? findRecreationGapEnd(group, partition) : 0;
+    if (!isInRange(cursor, partition) || (cursor.offset > 0 && cursor.offset <= gapEndOffset)) {
       response.addBounds(cursor, LogError.OFFSET_OUT_OF_RANGE, partition);
       return CursorState.SERVED;
     }
-    if (cursor.offset < partition.getEndOffset()
+    // The empty batch of a partition that has only that gap would advance the client to its end.
+    boolean readable = Math.max(cursor.offset, gapEndOffset) < partition.getEndOffset();
+    if (readable
         && response.hasRoom()
         && response.tryAddRecords(cursor, group.getReplica(), partition)) {
       return CursorState.SERVED;
@@ -263,7 +274,29 @@ final class PollingReader implements LogReader {
       response.addBounds(cursor, LogError.NONE, partition);
       return CursorState.WAITING;
     }
-    return cursor.offset < partition.getEndOffset() ? CursorState.WAITING : CursorState.CURRENT;
+    return readable ? CursorState.WAITING : CursorState.CURRENT;
+  }
+
+  private static boolean isInRange(Cursor cursor, OwnedPartition partition) {
+    // Such a client has copied no record yet. It must not get deleted ones of a retained segment.
+    long offset =
+        cursor.rejectsPredecessorPositions && cursor.offset == 0
+            ? SegmentReads.findRecordOffset(partition, 0)
+            : cursor.offset;
+    return offset >= partition.getStartOffset() && offset <= partition.getEndOffset();
+  }
+
+  /**
+   * Returns the end of the leading gap of a recreated topic, or 0 if there is none or a recovery or
+   * an import can have caused it. Compaction keeps the base offset of the first segment.
+   */
+  private static long findRecreationGapEnd(ServingGroup group, OwnedPartition partition) {
+    boolean isOriginalLog =
+        partition.getStartOffset() == 0
+            && !partition.isImporting()
+            && !ResumeOffsets.endsAtResumeOffset(new OffsetRange(0, partition.getEndOffset()))
+            && group.getState().getRecovery().getFenceEpoch() == 0;
+    return isOriginalLog ? SegmentReads.findRecordOffset(partition, 0) : 0;
   }
 
   private CursorState examineUnservedCursor(Cursor cursor, PollResponse response) {

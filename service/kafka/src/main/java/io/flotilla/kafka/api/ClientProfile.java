@@ -20,6 +20,7 @@ public final class ClientProfile {
   private static final String KAFKA_PYTHON_PRODUCER_PREFIX = "kafka-python-producer-";
   private static final Pattern STREAMS_PRODUCER_ID =
       Pattern.compile("-StreamThread-\\d+-producer$");
+  private static final String STREAMS_GLOBAL_CONSUMER_SUFFIX = "-global-consumer";
   private static final int FIRST_VERSION_WITH_SOFTWARE_NAME = 3;
   private static final int FIRST_PRODUCE_VERSION_WITH_HINT = 10;
   private static final int KAFKAJS_API_VERSIONS_VERSION = 2;
@@ -201,6 +202,15 @@ public final class ClientProfile {
           case INIT_PRODUCER_ID -> !api.isFlexible(version);
           default -> false;
         };
+  }
+
+  /**
+   * Returns whether {@code request} is from the consumer of the global stores of Kafka Streams. Its
+   * checkpoints have no leader epoch, and only OFFSET_OUT_OF_RANGE makes it discard a store.
+   */
+  public boolean isGlobalConsumer(Request request) {
+    return software == Software.JAVA
+        && request.getClientId().endsWith(STREAMS_GLOBAL_CONSUMER_SUFFIX);
   }
 
   /** See {@link FetchedRanges}. The Java client discards a Fetch that crosses a validation. */

@@ -69,12 +69,13 @@ public final class FetchHandler implements ApiHandler {
 
   @Override
   public void handleRequest(Request request) {
+    boolean isGlobalConsumer = request.client().profile.isGlobalConsumer(request);
     FetchRequestData fetch = request.parseBody(FetchRequestData::new);
     if (fetch.sessionEpoch() == NEW_SESSION_EPOCH || fetch.sessionEpoch() == SESSIONLESS_EPOCH) {
       topicResolver.resolveTopics(
           request,
           lookup -> hasAllPartitions(request, fetch, lookup),
-          lookup -> handleFullFetch(request, fetch, lookup));
+          lookup -> handleFullFetch(request, fetch, lookup, isGlobalConsumer));
     } else {
       handleIncrementalFetch(request, fetch, new TopicLookup(backend.getView(), false));
     }
@@ -94,13 +95,15 @@ public final class FetchHandler implements ApiHandler {
     state.finishPoll(0, () -> 0);
   }
 
-  private void handleFullFetch(Request request, FetchRequestData fetch, TopicLookup lookup) {
+  private void handleFullFetch(
+      Request request, FetchRequestData fetch, TopicLookup lookup, boolean isGlobalConsumer) {
     var session =
         new FetchSession(
             request.getConnection(),
             request.selectReadService(),
             sessionPartitionPermits,
-            waitingPartitionPermits);
+            waitingPartitionPermits,
+            isGlobalConsumer);
     state.replaceSession(session);
     var response = new FetchResponseBuilder(request.version());
     setPositions(request, fetch, lookup, session, response);

@@ -38,12 +38,18 @@ final class FetchSession {
   /** A partition as the client names it, and the offset at which it joined the session. */
   record Partition(Topic topic, int index, long initialOffset) {}
 
-  private record Position(int partitionId, long offset, int maxBytes, int expectedLeaderEpoch) {}
+  private record Position(
+      int partitionId,
+      long offset,
+      int maxBytes,
+      int expectedLeaderEpoch,
+      boolean rejectsPredecessors) {}
 
   private final Connection connection;
   private final Supplier<PartitionService> serviceSelector;
   private final Semaphore partitionPermits;
   private final Semaphore waitPermits;
+  private final boolean isGlobalConsumer;
   private final Int2ObjectMap<Partition> partitionsById = new Int2ObjectOpenHashMap<>();
 
   // The event loop records changes here, and the node thread applies them at the next poll.
@@ -65,7 +71,9 @@ final class FetchSession {
       Connection connection,
       Supplier<PartitionService> serviceSelector,
       Semaphore partitionPermits,
-      Semaphore waitPermits) {
+      Semaphore waitPermits,
+      boolean isGlobalConsumer) {
+    this.isGlobalConsumer = isGlobalConsumer;
     this.waitPermits = waitPermits;
     this.connection = connection;
     this.serviceSelector = serviceSelector;
@@ -119,7 +127,8 @@ final class FetchSession {
             partitionId,
             position.fetchOffset(),
             Math.max(0, position.partitionMaxBytes()),
-            Math.max(LogService.ANY_LEADER_EPOCH, position.currentLeaderEpoch())));
+            Math.max(LogService.ANY_LEADER_EPOCH, position.currentLeaderEpoch()),
+            isGlobalConsumer && topic.importState() == null));
   }
 
   /** Rotates the positions of a full request so that {@code partitionId}, if present, is first. */
@@ -191,6 +200,9 @@ final class FetchSession {
           position.offset(),
           position.maxBytes(),
           position.expectedLeaderEpoch());
+      if (position.rejectsPredecessors()) {
+        reader.rejectPredecessorPositions(position.partitionId());
+      }
     }
     removedPartitionIds.clear();
     boolean large = changedPositions.size() > UNBUDGETED_PARTITION_COUNT;

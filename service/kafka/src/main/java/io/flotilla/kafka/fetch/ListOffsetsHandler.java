@@ -2,6 +2,7 @@ package io.flotilla.kafka.fetch;
 
 import static java.util.Objects.requireNonNull;
 
+import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.Route;
 import io.flotilla.kafka.api.ApiHandler;
@@ -39,6 +40,7 @@ public final class ListOffsetsHandler implements ApiHandler {
 
   @Override
   public void handleRequest(Request request) {
+    boolean isGlobalConsumer = request.client().profile.isGlobalConsumer(request);
     ListOffsetsRequestData body = request.parseBody(ListOffsetsRequestData::new);
     request.client().profile.recordListOffsetsRequest(request);
     var response = new ListOffsetsResponseData();
@@ -62,7 +64,13 @@ public final class ListOffsetsHandler implements ApiHandler {
                 ? LogService.MAX_TIMESTAMP
                 : EARLIEST_TIMESTAMP)) {
           queries.add(
-              createQuery(topic.name(), partition, request.version(), result, timestampQueries));
+              createQuery(
+                  topic.name(),
+                  partition,
+                  request.version(),
+                  isGlobalConsumer,
+                  result,
+                  timestampQueries));
         } else {
           result.setErrorCode(Errors.UNSUPPORTED_VERSION.code());
         }
@@ -99,6 +107,7 @@ public final class ListOffsetsHandler implements ApiHandler {
       String topicName,
       ListOffsetsPartition partition,
       short version,
+      boolean isGlobalConsumer,
       ListOffsetsPartitionResponse result,
       List<TimestampLookup.Query> timestampQueries) {
     return new OffsetLookup.Query(
@@ -112,7 +121,11 @@ public final class ListOffsetsHandler implements ApiHandler {
           }
           Route route = requireNonNull(offsets.route());
           if (partition.timestamp() == LATEST_TIMESTAMP) {
-            setOffset(result, offsets.endOffset(), route.leaderEpoch(), version);
+            setOffset(
+                result,
+                selectLatestOffset(offsets, isGlobalConsumer),
+                route.leaderEpoch(),
+                version);
           } else if (partition.timestamp() == EARLIEST_TIMESTAMP) {
             setOffset(result, selectEarliestOffset(offsets, version), route.leaderEpoch(), version);
           } else {
@@ -121,6 +134,16 @@ public final class ListOffsetsHandler implements ApiHandler {
                     route.partitionId(), offsets.startOffset(), partition, version, result));
           }
         });
+  }
+
+  /**
+   * A global consumer reads up to the latest offset, and its position stays 0 in a recreated
+   * partition without records. See {@link LogReader#rejectPredecessorPositions}.
+   */
+  static long selectLatestOffset(LogService.Offsets offsets, boolean isGlobalConsumer) {
+    return isGlobalConsumer && offsets.startOffset() == 0 && offsets.countOffsetsFrom(0) == 0
+        ? 0
+        : offsets.endOffset();
   }
 
   /**

@@ -30,4 +30,20 @@ class ListOffsetsHandlerTest {
 
     assertThat(ListOffsetsHandler.selectEarliestOffset(offsets, version)).isEqualTo(expectedOffset);
   }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0, 100, 0", "false, 0, 100, 100", "true, 0, 101, 101", "true, 1, 100, 100"})
+  void latestOffsetOfGlobalConsumerOmitsLeadingGapWithoutRecords(
+      boolean isGlobalConsumer, long startOffset, long endOffset, long expectedOffset) {
+    var offsets =
+        new LogService.Offsets(
+            LogError.NONE,
+            startOffset,
+            endOffset,
+            /* route= */ null,
+            List.of(new OffsetRange(startOffset, 100)));
+
+    assertThat(ListOffsetsHandler.selectLatestOffset(offsets, isGlobalConsumer))
+        .isEqualTo(expectedOffset);
+  }
 }
