@@ -6,8 +6,7 @@ from cases.early_subscribers import check_new_records, start_members, wait_for_m
 from harness.promise import mark_expected_failure
 
 
-@mark_expected_failure
-def test_only_topic_absent_beyond_session_timeout(cluster):
+def check_records_after_absence(cluster, restarts_node):
     """The only topic of each member is absent for 60 s, and for 12 s in the control."""
     is_control, cluster.is_control = cluster.is_control, False
     cluster.initialize(1, 1)
@@ -16,5 +15,17 @@ def test_only_topic_absent_beyond_session_timeout(cluster):
     wait_for_markers(cluster, values, "first")
     cluster.run_command("topic delete auth --yes")
     time.sleep(12 if is_control else 60)
+    if restarts_node:
+        cluster.kill_nodes([1])
+        cluster.start_nodes([1])
     cluster.try_command("consumer lag")
     check_new_records(cluster, values)
+
+
+def test_only_topic_absent_beyond_session_timeout(cluster):
+    check_records_after_absence(cluster, restarts_node=False)
+
+
+@mark_expected_failure
+def test_restart_of_coordinator_after_session_timeout(cluster):
+    check_records_after_absence(cluster, restarts_node=True)

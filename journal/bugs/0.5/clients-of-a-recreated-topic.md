@@ -1,6 +1,6 @@
 # Four clients misread a recreated topic or fail in it (partly open)
 
-**Found by** a model-made test of fd9fb124 on real processes. Each case failed 2 of 2 runs, and passed its control run. The last two had no attempt at a fix, for lack of time.
+**Found by** a model-made test of fd9fb124 on real processes. Each case failed 2 of 2 runs, and passed its control run. The third had no attempt at a fix, for lack of time.
 The first two are costs of the [leading gap](offsets-of-a-recreated-topic.md), and 0.4 passes them. The other two fail on 0.4 too.
 
 | Symptom | Cause | Left to try | Expected failure |
@@ -8,7 +8,7 @@ The first two are costs of the [leading gap](offsets-of-a-recreated-topic.md), a
 | A GlobalKTable had 105 keys after its topic of 100 was replaced by one of 5 | Streams seeks to its checkpoint without a leader epoch, and wipes its store only at `OFFSET_OUT_OF_RANGE`. The gap makes each old position valid | Fixed unless a recovery, a restore or a mirror is involved, see below. For those, store the gap's end with the partition | `global_tables.restart_after_recovery_and_recreation` |
 | kafka-python 2.0.2 stayed at position 0 of an empty partition with the end offset 100 | Fetch 4 gets no empty batch for a final gap, because that client raises an error at one | Fixed for a reader that begins at the earliest offset, see below | |
 | Idempotent Sarama stored 0 of 10 records | Its 100 retries have no backoff, and took 0.6 to 3.5 s, less than the 5 s before a [resumption](resumed-producers.md). The gap's lowest sequence is then never sent again | Delay the responses in a gap | `resumed_sarama.records_after_recreation` |
-| A librdkafka member with `latest` got 0 of 150 records after its only topic was absent for 60 s | By reading: it sends no heartbeats without a topic, and the names of its deleted topics expire with its session | Keep those names with the group | `absent_topics.only_topic_absent_beyond_session_timeout` |
+| A librdkafka member with `latest` got 0 of 150 records after its only topic was absent for 60 s | By reading: it sends no heartbeats without a topic, and the names of its deleted topics expire with its session | Fixed while the coordinator stays, see below. Store those names in the group's log | `absent_topics.restart_of_coordinator_after_session_timeout` |
 
 **Fix of the GlobalKTable.** A Java client whose ID ends with `-global-consumer` gets `OFFSET_OUT_OF_RANGE` at every position above 0 and up to the end of the leading gap, so Streams wipes its store and stops, as on 0.4.
 It never gets such a position from the new topic: while a partition has only the gap, its latest offset is 0, and Fetch omits the empty batch. A longer gap would have changed the offsets of all clients.
@@ -19,6 +19,10 @@ So the rule needs the start offset 0, a topic without an import, an end offset b
 
 The cost is that another Java consumer with such an ID is reset by its policy in a recreated topic, and with `latest` skips records. Streams' default ID has a UUID too, but requiring it would exclude every application that sets `client.id`.
 The tests are `PredecessorPositionScenarioTest`, `ListOffsetsHandlerTest`, `global_tables.restart_after_recreation` and `.valid_checkpoints_in_recreated_topic`.
+
+**Fix of the absent topic.** When the coordinator removes a member without LeaveGroup, it keeps the names of that member's deleted topics. The next JoinGroup of the group that names such a topic, once it exists, stores offset 0 for it.
+The names are in memory only, at most 256 per offsets partition, because no stored record outlives a group without members and offsets. Keeping the member instead would delay each rebalance and the deletion of its group.
+The cost is that a crashed member's replacement also reads the successor from its start. The tests are `PendingSubscriptionsTest` and `absent_topics.only_topic_absent_beyond_session_timeout`.
 
 **Fix of the empty partition.** Up to ListOffsets 3, the earliest offset of a partition that has only a gap is its end offset. No record is skipped, and a Fetch below it stays valid.
 For those clients the earliest offset falls to the gap's start at the first append. A reader with an old position in the gap still waits for that append: `OFFSET_OUT_OF_RANGE` would move it,

@@ -32,6 +32,7 @@ final class GroupStore {
   private final GroupTable table;
   private final int leaderEpoch;
   private final Runnable onClose;
+  private final PendingSubscriptions pendingSubscriptions = new PendingSubscriptions();
 
   private ArrayDeque<byte[]> queuedRecords = new ArrayDeque<>();
   private List<Consumer<Boolean>> queuedWaiters = new ArrayList<>();
@@ -73,6 +74,10 @@ final class GroupStore {
 
   GroupTable getTable() {
     return table;
+  }
+
+  PendingSubscriptions getPendingSubscriptions() {
+    return pendingSubscriptions;
   }
 
   int getLeaderEpoch() {

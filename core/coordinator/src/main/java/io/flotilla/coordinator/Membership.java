@@ -112,6 +112,7 @@ final class Membership {
           previous.getMemberId(),
           restarted ? GroupError.FENCED_INSTANCE_ID : GroupError.REBALANCE_IN_PROGRESS);
     }
+    resumePendingSubscriptions(request);
     recordContact(memberId);
     if (previous != null && keepsGeneration(previous, request, restarted)) {
       store.writeRecord(member);
@@ -247,6 +248,25 @@ final class Membership {
             Math.max(0, deletedNames.size() - MAX_DELETED_NAME_COUNT), deletedNames.size()));
   }
 
+  /**
+   * The group gets all records of its pending topics that exist again and {@code request} names.
+   */
+  private void resumePendingSubscriptions(JoinRequest request) {
+    PendingSubscriptions pending = store.getPendingSubscriptions();
+    Set<String> names =
+        pending.isEmpty() ? null : Protocols.findTopics(request.protocolType(), request.profile());
+    if (names == null) {
+      return;
+    }
+    Map<String, Topic> topics = context.clusterViews().get().getTopics();
+    for (String name : names.stream().sorted().toList()) {
+      Topic topic = topics.get(name);
+      if (topic != null && pending.removeTopic(groupId, name) && topic.importState() == null) {
+        store.storeInitialOffsets(group, topic);
+      }
+    }
+  }
+
   private boolean isNewerThanAssignments(Topic topic) {
     return partitionIdLimit > 0 && topic.partitionIds()[0] >= partitionIdLimit;
   }
@@ -261,24 +281,24 @@ final class Membership {
       List<Topic> topics = listRecreatedTopics(member);
       if (!topics.isEmpty()) {
         topics.forEach(topic -> store.storeInitialOffsets(group, topic));
-        removeMember(member);
+        evictMember(member);
         removed = true;
       }
     }
     return removed;
   }
 
-  private List<Topic> listRecreatedTopics(Member member) {
+  private List<String> listAssignedTopicNames(Member member) {
     Set<PartitionName> partitions =
         Protocols.findPartitions(group.getSummary().protocolType(), List.of(member.assignment()));
-    if (partitions == null) {
-      return List.of();
-    }
+    return partitions == null
+        ? List.of()
+        : partitions.stream().map(PartitionName::topicName).distinct().sorted().toList();
+  }
+
+  private List<Topic> listRecreatedTopics(Member member) {
     Map<String, Topic> topics = context.clusterViews().get().getTopics();
-    return partitions.stream()
-        .map(PartitionName::topicName)
-        .distinct()
-        .sorted()
+    return listAssignedTopicNames(member).stream()
         .flatMap(name -> Stream.ofNullable(topics.get(name)))
         .filter(this::isNewerThanAssignments)
         .toList();
@@ -491,7 +511,20 @@ final class Membership {
   }
 
   private void removeMembers(Predicate<Member> condition) {
-    group.getMembers().stream().filter(condition).toList().forEach(this::removeMember);
+    group.getMembers().stream().filter(condition).toList().forEach(this::evictMember);
+  }
+
+  /** Removes a member that can return with a new ID, and keeps the names of its deleted topics. */
+  private void evictMember(Member member) {
+    PendingSubscriptions pending = store.getPendingSubscriptions();
+    member.deletedTopicNames().forEach(name -> pending.addTopic(groupId, name));
+    for (String name : listAssignedTopicNames(member)) {
+      Topic topic = context.clusterViews().get().getTopics().get(name);
+      if (topic == null || isNewerThanAssignments(topic)) {
+        pending.addTopic(groupId, name);
+      }
+    }
+    removeMember(member);
   }
 
   private void removeMember(Member member) {

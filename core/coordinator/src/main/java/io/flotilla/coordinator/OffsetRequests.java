@@ -229,6 +229,7 @@ final class OffsetRequests {
     if (!group.isEmpty()) {
       return GroupError.NON_EMPTY_GROUP;
     }
+    store.getPendingSubscriptions().removeGroup(groupId);
     store.writeRecord(new GroupRecord.GroupRemoval(groupId));
     return GroupError.NONE;
   }

@@ -92,7 +92,8 @@ final class PredecessorPositionScenarioTest extends RecoveryScenarioBase {
     client.appendBatches(3);
     long endOffset = client.getEndOffset();
     cluster.executeAdminRequest(
-        new AdminRequest.DeleteTopic(TOPIC_NAME, findTopic().topicId()), AdminResponse.TopicDeleted.class);
+        new AdminRequest.DeleteTopic(TOPIC_NAME, findTopic().topicId()),
+        AdminResponse.TopicDeleted.class);
     cluster.executeAdminRequest(
         new AdminRequest.CreateTopics("recreation" + endOffset, List.of(TOPIC_NAME), 1),
         AdminResponse.TopicList.class);
