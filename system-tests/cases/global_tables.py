@@ -46,7 +46,7 @@ def test_restart_after_recreation(cluster):
 
 
 def test_valid_checkpoints_in_recreated_topic(cluster):
-    """Only the checkpoint of the deleted topic stops the application, also in an empty successor."""
+    """Only a checkpoint of the deleted topic stops the application, also in an empty topic."""
     cluster.initialize(1, 1)
     cluster.create_topic("auth")
     append_keys(cluster, "old", 100)
