@@ -2,8 +2,9 @@
 
 import collections
 import contextlib
+import time
 
-from harness.promise import check_equal, check_promise, mark_slow
+from harness.promise import check_equal, check_promise, mark_expected_failure, mark_slow
 from harness.releases import restart_with_current_release, select_previous_release
 from harness.support import log_event, poll_until, wait_until
 
@@ -56,3 +57,36 @@ def test_small_spare_after_failure_of_catalog_leader(cluster):
     cluster.kill_nodes([leader_id % 3 + 1 if cluster.is_control else leader_id])
     check_equal(bool(poll_until(has_replica, 35, 1)), False)
     check_equal(cluster.list_exited_ids(), [])
+
+
+@mark_slow
+@mark_expected_failure
+def test_plan_with_smaller_peers(cluster):
+    """The node with both groups has 256 MiB, its peers and the spare 128 MiB. In a control run
+    the catalog's leader keeps its knowledge of that heap."""
+    cluster.heap_mb = 128
+    cluster.initialize(5, 2)
+    groups = [group for group in cluster.get_status()["groups"] if group["id"]]
+    counts = collections.Counter(node_id for group in groups for node_id in group["voters"])
+    large_id = counts.most_common(1)[0][0]
+    cluster.stop_nodes([large_id])
+    cluster.heap_mb = 256
+    cluster.add_nodes([large_id])
+    cluster.heap_mb = 128
+    cluster.add_nodes([6])
+    cluster.create_topic("auth", 36_000)
+    cluster.wait_until_healthy()
+    command_line = f"node replace {large_id} --with 6 --dry-run"
+    results = [cluster.try_command(command_line)]
+    cluster.kill_nodes([large_id])
+    poll_until(lambda: cluster.get_node_states().get(large_id) == "down", 30)
+    time.sleep(3)
+    results.append(cluster.try_command(command_line))
+    if not cluster.is_control:
+        leader_id = cluster.get_status()["catalog"]["leader"]
+        cluster.kill_nodes([leader_id])
+        cluster.start_nodes([leader_id])
+    poll_until(lambda: list(cluster.get_node_states().values()).count("up") == 5, 60)
+    time.sleep(5)
+    results.append(cluster.try_command(command_line))
+    check_equal(["for its heap" in result.stderr for result in results], [True] * 3)

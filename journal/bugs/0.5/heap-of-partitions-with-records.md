@@ -12,7 +12,8 @@ The rule that lets a replacement exceed its heap as far as running nodes do now 
 A model that tested this found that the fullest node could still not be replaced, because only running nodes counted. A node that is down now counts too, for every heap that 0.4 would have accepted for it
 (`uneven_heap_limits`). That tripled the limit of any spare while a node of unknown heap was down, as after the failure of the catalog's leader. Another model showed a spare of 128 MiB exit in a new cluster of nodes with 384 MiB.
 Such a node now counts with no less than the smallest known heap in its groups, and with no exception if none is known (`uneven_heap_limits.small_spare_after_failure_of_catalog_leader`).
-That is still too little if it had a larger heap than a peer and more replicas than that peer's heap holds. Storing each heap in the catalog would be exact, but not for a node that fails before the upgrade.
+A third model showed that a peer's heap errs in both directions (2 of 2 runs each). If the node had a larger heap and more replicas than its peers hold, a spare like those peers is still accepted, at 1.8 times its limit and without an exit.
+If it had a smaller one in an upgraded cluster, an equal spare is now refused, which the change has caused. It stays, because a refusal names its remedy and the exit did not. Storing each heap in the catalog would be exact, but not for a node that fails before the upgrade.
 
 | Option | Result |
 | --- | --- |

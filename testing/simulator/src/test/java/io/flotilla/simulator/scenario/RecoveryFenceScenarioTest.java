@@ -79,12 +79,14 @@ class RecoveryFenceScenarioTest extends RecoveryScenarioBase {
     GroupState state = getState(SOURCE);
     cluster.waitUntil(() -> state.findPartition(client.getPartitionId()) != null);
 
-    cluster.callNode(
-        cluster.waitForLeader(SOURCE),
-        ControlEndpoints.GROUP,
-        new GroupRequest.DeletePartitions(
-            SOURCE, partitionIds, /* generation= */ 1, /* fenceEpoch= */ 0));
+    var response =
+        cluster.callNode(
+            cluster.waitForLeader(SOURCE),
+            ControlEndpoints.GROUP,
+            new GroupRequest.DeletePartitions(
+                SOURCE, partitionIds, /* generation= */ 1, /* fenceEpoch= */ 0));
 
+    assertThat(response.toString()).contains("precedes a recovery");
     assertThat(recoverGroups()).hasSize(1);
     resumePartitions();
   }
