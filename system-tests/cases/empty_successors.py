@@ -4,9 +4,10 @@ import sys
 
 from cases.recreated_topics import append_records
 from harness.drivers import start_python
-from harness.promise import check_equal
+from harness.promise import check_equal, mark_expected_failure
 
 
+@mark_expected_failure
 def test_read_to_end_offsets(cluster):
     """Only partition 0 of the new topic has records. In a control run, the old one had none."""
     cluster.initialize(1, 1)

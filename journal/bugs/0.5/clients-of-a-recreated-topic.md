@@ -6,7 +6,7 @@ The first two are costs of the [leading gap](offsets-of-a-recreated-topic.md), a
 | Symptom | Cause | Left to try | Expected failure |
 | --- | --- | --- | --- |
 | A GlobalKTable had 105 keys after its topic of 100 was replaced by one of 5 | Streams seeks to its checkpoint without a leader epoch, and wipes its store only at `OFFSET_OUT_OF_RANGE`. The gap makes each old position valid | Fixed unless a recovery, a restore or a mirror is involved, see below. For those, store the gap's end with the partition | `global_tables.restart_after_recovery_and_recreation` |
-| kafka-python 2.0.2 stayed at position 0 of an empty partition with the end offset 100 | Fetch 4 gets no empty batch for a final gap, because that client raises an error at one | Fixed for a reader that begins at the earliest offset, see below | |
+| kafka-python 2.0.2 stayed at position 0 of an empty partition with the end offset 100 | Fetch 4 gets no empty batch for a final gap, because that client raises an error at one | Nothing exact, see below | `empty_successors.read_to_end_offsets` |
 | Idempotent Sarama stored 0 of 10 records | Its 100 retries have no backoff, and took 0.6 to 3.5 s, less than the 5 s before a [resumption](resumed-producers.md). The gap's lowest sequence is then never sent again | Delay the responses in a gap | `resumed_sarama.records_after_recreation` |
 | A librdkafka member with `latest` got 0 of 150 records after its only topic was absent for 60 s | By reading: it sends no heartbeats without a topic, and the names of its deleted topics expire with its session | Fixed while the coordinator stays, see below. Store those names in the group's log | `absent_topics.restart_of_coordinator_after_session_timeout` |
 
@@ -24,6 +24,6 @@ The tests are `PredecessorPositionScenarioTest`, `ListOffsetsHandlerTest`, `glob
 The names are in memory only, at most 256 per offsets partition, because no stored record outlives a group without members and offsets. Keeping the member instead would delay each rebalance and the deletion of its group.
 The cost is that a crashed member's replacement also reads the successor from its start. The tests are `PendingSubscriptionsTest` and `absent_topics.only_topic_absent_beyond_session_timeout`.
 
-**Fix of the empty partition.** Up to ListOffsets 3, the earliest offset of a partition that has only a gap is its end offset. No record is skipped, and a Fetch below it stays valid.
-For those clients the earliest offset falls to the gap's start at the first append. A reader with an old position in the gap still waits for that append: `OFFSET_OUT_OF_RANGE` would move it,
-but with `auto.offset.reset=latest` it could then skip a record. The tests are `ListOffsetsHandlerTest` and `empty_successors.read_to_end_offsets`.
+**A fix of the empty partition, undone.** 334e8298 reported the end offset as the earliest one, up to ListOffsets 3, for a partition that has only a gap. kafka-python then reached the end.
+But Sarama compares its position with the earliest offset, and its groups reset to the newest: a model that tested the fix saw 9 and 11 of 240 records skipped after a restore. That is worse than the wait, and these clients send the same versions.
+`sarama_positions` has its cases. `OFFSET_OUT_OF_RANGE` for a position in the gap would skip records in the same way.

@@ -14,3 +14,6 @@ also if they share no topic, and reads all earlier manifests beside an incomplet
 
 **Tests.** `BackupTest.interruptedRestoreKeepsItsBackupIfLatestOneLacksTopic` and `.restoreOfEarlierBackupResumesAboveLatestOneWithTopic`,
 `repeated_restores.interrupted_restore_of_topic_that_later_backup_lacks` and `copy_sequences.earlier_backup_of_deleted_topic`.
+
+**A further cost,** which a model that tested the fix saw once: if an interrupted `restore --topic` has named all topics of its backup, a plain `restore` continues that backup, with a warning, and exits with 0.
+The two commands leave the same state. By the code, a second `restore` takes the latest backup.

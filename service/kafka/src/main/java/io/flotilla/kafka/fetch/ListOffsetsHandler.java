@@ -127,7 +127,7 @@ public final class ListOffsetsHandler implements ApiHandler {
                 route.leaderEpoch(),
                 version);
           } else if (partition.timestamp() == EARLIEST_TIMESTAMP) {
-            setOffset(result, selectEarliestOffset(offsets, version), route.leaderEpoch(), version);
+            setOffset(result, offsets.startOffset(), route.leaderEpoch(), version);
           } else {
             timestampQueries.add(
                 createTimestampQuery(
@@ -144,18 +144,6 @@ public final class ListOffsetsHandler implements ApiHandler {
     return isGlobalConsumer && offsets.startOffset() == 0 && offsets.countOffsetsFrom(0) == 0
         ? 0
         : offsets.endOffset();
-  }
-
-  /**
-   * kafka-python 2.0, Sarama 1.22 and kafkajs, which send no leader epoch, do not advance through a
-   * final gap. So they begin at the end of a partition that has only gaps, as a recreated one does.
-   */
-  static long selectEarliestOffset(LogService.Offsets offsets, short version) {
-    return version < FIRST_VERSION_WITH_LEADER_EPOCH
-            && !offsets.resumeGaps().isEmpty()
-            && offsets.countOffsetsFrom(offsets.startOffset()) == 0
-        ? offsets.endOffset()
-        : offsets.startOffset();
   }
 
   private static TimestampLookup.Query createTimestampQuery(
