@@ -43,6 +43,7 @@ Measurements, tuning attempts, test campaigns and reviews.
 - [Surges and floods, before and after the append window and the clients' shares](surges-and-floods.md)
 - [The full suite of release 0.5](full-suite-of-0.5.md)
 - [Tests of 0.5 after the speed work](testers-after-the-speed-work.md)
+- [The last tests of release 0.5](testers-of-release-0.5.md)
 - [What a simulated seed costs](cost-of-a-seed.md)
 - [Trade-offs of the WAL](wal-trade-offs.md)
 - [Where the slow appends of a season wait](where-slow-appends-wait.md)

@@ -130,6 +130,5 @@
 - [librdkafka waited for its reconnect backoff after several faults (open)](reconnect-backoff-of-librdkafka.md)
 - [The leading gap of a recreated compacted topic expired](expired-leading-gap.md)
 - [Four clients misread a recreated topic or fail in it (partly open)](clients-of-a-recreated-topic.md)
-- [The leading gap of a recreated compacted topic expired](expired-leading-gap.md)
 - [Tests of the Maven build failed if a thread was paused](tests-and-paused-threads.md)
 - [A node that started from an old data directory forwarded a deleted user's requests (partly open)](deleted-user-on-an-old-disk.md)
