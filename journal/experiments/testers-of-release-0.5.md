@@ -1,11 +1,11 @@
 # The last tests of release 0.5
 
-Six models that had written none of the code tested it on real processes, on one machine with 8 saturated cores. Three took fd9fb124 for about an hour, and three took the fixes for 15 to 25 minutes each.
+Six models that had written none of the code tested it on real processes, on one machine with 8 saturated cores. Three took fd9fb124 for about an hour, and three took the fixes for 10 to 25 minutes each.
 
 ## The record against the promises
 
 One model wrote its own recorder and checker: five nodes with TLS on disks with a volatile write cache, and Java, librdkafka, kafkajs and raw clients under up to 18 faults. Each of its 24 checks detected a mutated history.
-Three runs had about 198,000 acknowledged appends.
+Three runs had about 198,000 acknowledged appends. Another model repeated the run on the final code, f8764905, with 16 faults, and all 32 verdicts held. Separate scripts showed the three that broke.
 
 | Verdict | Promises |
 | --- | --- |
@@ -24,6 +24,7 @@ The verdict on fsync was never seen failing on real processes: without `fdatasyn
 | The operator's tools | Concurrent scrapes exhausted a heap, [a small spare](../bugs/0.5/heap-of-partitions-with-records.md), [restores of a deleted topic](../bugs/0.5/restore-of-deleted-topic.md), and two effects of the upgrade | An upgrade from 0.4 with TLS and one rollback kept 86,188 appends, 35,590 compacted writes and all commits, with a longest stall of 0.1 s. A backup of 0.4 was restored as 0.4 restores it |
 | The fixes in the core | The fix of the small spare is incomplete, and refuses an equal spare in one case | Eight losses of a majority during moves and a deletion, the cleaner's consecutive passes, and expiry |
 | The fixes for clients and tools | The fix for an empty partition made Sarama skip records, and was undone. A plain restore can continue another one's backup | kafkajs through 438 changes of grants, librdkafka's offsets, and kafka-python under a quota |
+| The fixes for global tables and absent topics | Neither holds after DeleteRecords | Global tables through compaction, moves and failovers, with no valid application stopped. No commit was rewound |
 
 ## Tests that now miss something
 

@@ -2,6 +2,9 @@
 
 import time
 
+from confluent_kafka import OFFSET_END, TopicPartition
+from confluent_kafka.admin import AdminClient
+
 from harness.drivers import start_java
 from harness.librdkafka import create_producer
 from harness.promise import check_equal, mark_expected_failure
@@ -29,13 +32,21 @@ def count_table_keys(cluster, state_name, max_start_count=2):
     return result
 
 
-def check_table_after_recreation(cluster):
+def delete_records(cluster, offset):
+    admin = AdminClient({"bootstrap.servers": cluster.get_bootstrap()})
+    for future in admin.delete_records([TopicPartition("auth", 0, offset)]).values():
+        future.result(30)
+
+
+def check_table_after_recreation(cluster, deletes_gap=False):
     """The topic has 100 keys, and its successor 5 others. A control run has no old state."""
     cluster.create_topic("auth")
     append_keys(cluster, "old", 100)
     check_condition(count_table_keys(cluster, "state") == "100", "The first table is incomplete")
     cluster.run_command("topic delete auth --yes")
     cluster.create_topic("auth")
+    if deletes_gap:
+        delete_records(cluster, OFFSET_END)
     append_keys(cluster, "new", 5)
     check_equal(count_table_keys(cluster, "other-state" if cluster.is_control else "state"), "5")
 
@@ -70,3 +81,9 @@ def test_restart_after_recovery_and_recreation(cluster):
     time.sleep(4)
     cluster.recover_group(1)
     check_table_after_recreation(cluster)
+
+
+@mark_expected_failure
+def test_restart_after_deletion_of_gap(cluster):
+    cluster.initialize(1, 1)
+    check_table_after_recreation(cluster, deletes_gap=True)

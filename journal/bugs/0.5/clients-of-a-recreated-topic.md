@@ -27,3 +27,6 @@ The cost is that a crashed member's replacement also reads the successor from it
 **A fix of the empty partition, undone.** 334e8298 reported the end offset as the earliest one, up to ListOffsets 3, for a partition that has only a gap. kafka-python then reached the end.
 But Sarama compares its position with the earliest offset, and its groups reset to the newest: a model that tested the fix saw 9 and 11 of 240 records skipped after a restore. That is worse than the wait, and these clients send the same versions.
 `sarama_positions` has its cases. `OFFSET_OUT_OF_RANGE` for a position in the gap would skip records in the same way.
+
+**After DeleteRecords (open).** A model that tested the first two fixes showed that neither holds once DeleteRecords has raised the successor's start offset (2 of 2 runs each). At the gap's end it makes the old checkpoint valid,
+and it puts the stored offset 0 out of range. No fix was tried. Storing the gap's end with the topic, and beginning one offset later, would cover the first.
