@@ -49,3 +49,19 @@ Of the other 653, 587 passed, 16 failed, 46 failed as expected, 3 passed unexpec
 | `many_topics.many_topics_with_retention`, `mirror_stale_sources.once_with_only_cut_off_broker`, `producer_epochs.recovery_with_slow_commits` | Probably the load, of 40 to 80 | Pass |
 | `producer_epochs.faults_in_mixed_cluster` | Probably [the reconnect backoff](../bugs/0.5/reconnect-backoff-of-librdkafka.md). A librdkafka producer with a delivery timeout of 1.2 or 3 s still failed over a tenth of its records 5 s after the last fault | It failed 2 of 5 runs, and 0 of 4 on 0f372417 |
 | `recovered_leading_gaps.deletion_that_waits_for_recovery` | [Product](../bugs/0.5/offsets-of-a-recreated-topic.md): a consumer at offset 100 got 50 of the new topic's 150 records, because the deletion overtook the recovery's fence | Passed twice before the fix |
+
+## `.ci/run --full` before the release
+
+It ran to its end on ba1b053c, in 87 minutes, with 31 GB of free disk, and **did not pass**: 9 of the 675 tests outside CI failed. The checks of CI, the audit, the defect search and all of `tenfold_loads` passed, and so did the five tests that a full disk had failed.
+Each failure was run once more on the release's code. The last three rows had no other load on their CPUs then, so they still depend on it.
+
+| Failure | Cause | On the release's code |
+| --- | --- | --- |
+| `age_marks` | The test: `jcmd` finds a JVM by a socket in `/tmp` that is named by its process ID, which other tests repeat. Inferred from the error | Passes, with its own range of IDs |
+| `mirror_stale_sources.once_with_only_cut_off_broker` | The test: a Kafka broker probably had no forwarding connection yet when its link was cut | Passes, and opens it first |
+| `kafka_python_quotas` (2) | The known bug, which failed the cases outside their promise | Pass with its fix |
+| `busy_learners.promotion_across_jittery_links[60000]` | At a load average of 40 to 70, the learner copied 35.6 MB/s of 36.1 | Passes |
+| `frequent_commits.commit_after_each_record` | As above | Passes |
+| `surges.saturated_cpu` (3) | One election each, beside the other tests | Pass |
+
+`--full` did not run on the release's code, which has further fixes.

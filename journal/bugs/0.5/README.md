@@ -132,3 +132,4 @@
 - [Four clients misread a recreated topic or fail in it (partly open)](clients-of-a-recreated-topic.md)
 - [Tests of the Maven build failed if a thread was paused](tests-and-paused-threads.md)
 - [A node that started from an old data directory forwarded a deleted user's requests (partly open)](deleted-user-on-an-old-disk.md)
+- [Four of 20,000 seeds fail on the release (open)](four-seeds-of-the-release.md)
