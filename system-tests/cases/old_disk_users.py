@@ -6,13 +6,13 @@ import time
 
 from cases.returning_retired_nodes import APPEND, FETCH, THREAD_COUNT
 from harness import faults, users, wire
-from harness.promise import check_equal
+from harness.promise import check_equal, mark_expected_failure
 from harness.support import check_condition, start_thread
 
 RESTART_COUNT = 3
 
 
-def repeat_requests(cluster):
+def repeat_requests(cluster, restarts_peers):
     """A follower confirms the deletion, and restarts from an earlier copy. Returns the responses.
 
     In a control run it keeps its directory.
@@ -35,6 +35,11 @@ def repeat_requests(cluster):
     with faults.pause_node(node):
         faults.replace_directory(node.directory / "copy", node.data_directory)
     cluster.run_command("user delete former --yes")
+    if restarts_peers:
+        peer_ids = [node_id for node_id in cluster.nodes if node_id != node.node_id]
+        cluster.stop_nodes(peer_ids)
+        cluster.start_nodes(peer_ids)
+        cluster.wait_until_healthy()
     stop_requested, responses = threading.Event(), []
     threads = [start_thread(send_requests, request) for request in [APPEND, FETCH] * THREAD_COUNT]
     for _ in range(RESTART_COUNT):
@@ -50,7 +55,16 @@ def repeat_requests(cluster):
     return responses
 
 
-def test_deleted_user_after_rollback_of_follower(cluster):
-    read_count = sum(b"former" in body for body in repeat_requests(cluster))
+def check_no_access(cluster, restarts_peers):
+    read_count = sum(b"former" in body for body in repeat_requests(cluster, restarts_peers))
     added_count = cluster.count_records("auth") - 1
     check_equal(f"{added_count=} {read_count=}", "added_count=0 read_count=0")
+
+
+def test_deleted_user_after_rollback_of_follower(cluster):
+    check_no_access(cluster, restarts_peers=False)
+
+
+@mark_expected_failure
+def test_deleted_user_at_restarted_leader(cluster):
+    check_no_access(cluster, restarts_peers=True)

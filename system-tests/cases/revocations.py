@@ -380,3 +380,21 @@ def test_client_file_with_authority_bundle(cluster):
     time.sleep(3)
     http_status = cluster.nodes[1].call_admin("/v1/topics", {"names": ["later"]})[0]
     check_equal((exit_statuses, http_status), ([0, 2, 1], 200))
+
+
+@mark_expected_failure
+def test_shared_certificate_of_retired_node(cluster):
+    """The retired node 4 returns with the certificate of node 3, or in a control with its own."""
+    cluster.enable_tls(4)
+    directory, hosts = cluster.tls_directory, [cluster.get_node(n).host for n in (3, 4)]
+    if not cluster.is_control:
+        cluster.run_command(f"tls issue --directory {directory} --node {','.join(hosts)}")
+        for suffix in ("crt", "key"):
+            shutil.copy(directory / f"{hosts[0]}.{suffix}", directory / f"{hosts[1]}.{suffix}")
+    cluster.initialize(3, 1)
+    cluster.add_nodes([4])
+    cluster.run_command("node retire 4 --wait --yes")
+    cluster.stop_nodes([4])
+    time.sleep(25)
+    cluster.start_nodes([4])
+    check_equal(bool(poll_until(lambda: reaches_catalog(cluster, 4), 15)), False)
